@@ -1,7 +1,5 @@
 package dev.tallymark.depot;
 
-import dev.tallymark.node.link.RevisionReport;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.disclose.Account;
@@ -22,6 +20,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;

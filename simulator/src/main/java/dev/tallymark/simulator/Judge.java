@@ -1,10 +1,9 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.seal.Depots;
-import java.util.stream.IntStream;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

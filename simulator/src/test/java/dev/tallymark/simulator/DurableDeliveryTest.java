@@ -1,14 +1,14 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayList;
-import dev.tallymark.node.fleet.Deployment;
-import java.util.List;
-import java.util.Optional;
-import dev.tallymark.tally.Tally;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 
 /** What a subscriber was given outlives a power cut of every tally node (W13). */
 class DurableDeliveryTest {

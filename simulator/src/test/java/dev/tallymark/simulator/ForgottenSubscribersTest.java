@@ -1,19 +1,19 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Deployment;
-import java.util.List;
-import java.util.Optional;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.seal.Time;
-import dev.tallymark.node.Topic;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.Reviser.tooLate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 
 /** No change begins behind a subscriber, whatever its node has forgotten since (W9). */
 class ForgottenSubscribersTest {

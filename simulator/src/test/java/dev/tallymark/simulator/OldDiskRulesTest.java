@@ -1,15 +1,15 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.Health;
-import java.util.List;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A tally node goes back to a disk from before a replacement, and reaches no quorum (W10). */
 class OldDiskRulesTest {
@@ -35,7 +35,8 @@ class OldDiskRulesTest {
     replaceAndGoBack(
         () ->
             List.of("d001", "d002")
-                .forEach(depot -> fleet.world.network().cut(List.of("t0"), ScriptedFleet.site(depot))));
+                .forEach(
+                    depot -> fleet.world.network().cut(List.of("t0"), ScriptedFleet.site(depot))));
 
     assertThat(admin.rowsAt("t0", program)).isEmpty();
     stale.forEach(node -> fleet.catalog.setCutOff(node, false));

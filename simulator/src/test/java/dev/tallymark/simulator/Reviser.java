@@ -1,27 +1,28 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import java.util.List;
-import dev.tallymark.analyzer.plan.LocalWork;
-import java.util.Map;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.node.fleet.StaticTable;
-import java.util.stream.Stream;
-import dev.tallymark.tally.Tally;
-import dev.tallymark.seal.Time;
 import java.util.TreeMap;
-import dev.tallymark.engine.Values;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Stream;
 
 /** Adds programs to a scripted fleet, replaces them and puts tables, all at one tally node. */
 record Reviser(ScriptedFleet fleet, String node) {

@@ -1,17 +1,17 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Deployment;
-import java.util.List;
-import dev.tallymark.analyzer.lookback.LookBack;
-import java.util.OptionalLong;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.seal.Time;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.tooLate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 
 /** No answer comes from a table that is not in force, and no table rewrites the past (W5). */
 class TableInForceTest {

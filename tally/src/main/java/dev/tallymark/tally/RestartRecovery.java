@@ -1,30 +1,31 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.tally.answers.Answers;
-import dev.tallymark.node.fleet.Catalog;
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Clock;
-import dev.tallymark.seal.Cut;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.node.fleet.Fleet;
-import java.util.function.Function;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.LogEnd;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.question.Questions;
 import java.util.HashSet;
 import java.util.List;
-import dev.tallymark.node.link.LogEnd;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.tally.question.Questions;
-import dev.tallymark.seal.Roster;
 import java.util.Set;
-import dev.tallymark.node.fleet.Site;
 import java.util.SortedMap;
-import java.util.function.Supplier;
-import dev.tallymark.seal.Time;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells how far subscribers may have come that this node's logs know nothing of: those of its own

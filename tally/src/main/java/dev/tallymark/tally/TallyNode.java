@@ -1,7 +1,5 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.tally.replace.Witnesses;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -34,6 +32,7 @@ import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.upgrade.Version1Programs;
@@ -122,7 +121,15 @@ public final class TallyNode implements Tally {
     recovery =
         new RestartRecovery(host.clock(), catalog, genesis, this::questions, this::planOf, answers);
     replacements =
-        new Replacements(host, genesis, catalog, answers, witnesses, done -> questions().pollDepots(done), this::hasCaughtUp, recovery::unknownHighWater);
+        new Replacements(
+            host,
+            genesis,
+            catalog,
+            answers,
+            witnesses,
+            done -> questions().pollDepots(done),
+            this::hasCaughtUp,
+            recovery::unknownHighWater);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(

@@ -1,7 +1,6 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.Time;
-
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;

@@ -1,9 +1,8 @@
 package dev.tallymark.node.link;
 
-import dev.tallymark.seal.Time;
-
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.List;
 
 /**
@@ -29,12 +28,18 @@ public record LogEnd(long round, long position, List<Long> closes, long horizon,
         .fixed(round)
         .natural(position)
         .list(closes, (close, out) -> out.signed(close))
-        .signed(horizon).signed(newest)
+        .signed(horizon)
+        .signed(newest)
         .toBytes();
   }
 
   public static LogEnd decode(byte[] body) {
     var in = new In(body);
-    return new LogEnd(in.fixed(), in.natural(), in.list(In::signed), in.signed(), in.hasMore() ? in.signed() : Time.FOR_EVER);
+    return new LogEnd(
+        in.fixed(),
+        in.natural(),
+        in.list(In::signed),
+        in.signed(),
+        in.hasMore() ? in.signed() : Time.FOR_EVER);
   }
 }

@@ -1,16 +1,16 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.AnswerFence;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.Host;
 import dev.tallymark.seal.In;
-import java.util.stream.LongStream;
 import dev.tallymark.seal.Out;
-import dev.tallymark.node.Topic;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /**
  * What a node has on its disk of the replacements of programs, as it tells a tally node that asks.

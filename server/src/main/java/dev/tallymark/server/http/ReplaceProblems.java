@@ -1,13 +1,12 @@
 package dev.tallymark.server.http;
 
-import java.util.List;
-
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 

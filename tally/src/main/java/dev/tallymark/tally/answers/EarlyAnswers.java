@@ -1,15 +1,15 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.node.Batch;
-import java.util.function.Consumer;
-import dev.tallymark.node.Disk;
-import dev.tallymark.seal.In;
-import java.util.List;
-import dev.tallymark.seal.Out;
-import java.util.SortedSet;
-import dev.tallymark.node.Space;
-import java.util.TreeSet;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * The answers of one program that follow from tables alone, and whose versions have not begun. They

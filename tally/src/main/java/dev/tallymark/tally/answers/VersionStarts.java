@@ -1,14 +1,14 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.node.fleet.Deployment;
-import java.util.HashSet;
 import dev.tallymark.analyzer.lookback.LookBack;
-import java.util.Map;
-import java.util.NavigableMap;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
-import java.util.Set;
 import dev.tallymark.seal.Time;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**

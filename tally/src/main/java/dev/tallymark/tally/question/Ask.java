@@ -1,7 +1,5 @@
 package dev.tallymark.tally.question;
 
-import dev.tallymark.node.fleet.StaticTable;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.Analysis;
@@ -20,6 +18,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;

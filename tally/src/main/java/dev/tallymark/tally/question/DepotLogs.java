@@ -1,7 +1,6 @@
 package dev.tallymark.tally.question;
 
 import dev.tallymark.node.link.LogEnd;
-
 import dev.tallymark.seal.Cut;
 import java.util.List;
 import java.util.SortedMap;
@@ -14,4 +13,8 @@ import java.util.SortedMap;
  * @param silent the depots that did not reply, without those that are written off
  * @param ends the replies, by depot
  */
-public record DepotLogs(Cut closes, SortedMap<String, Long> lengths, List<String> silent, SortedMap<String, LogEnd> ends) {}
+public record DepotLogs(
+    Cut closes,
+    SortedMap<String, Long> lengths,
+    List<String> silent,
+    SortedMap<String, LogEnd> ends) {}

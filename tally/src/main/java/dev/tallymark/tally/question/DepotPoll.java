@@ -128,7 +128,9 @@ final class DepotPoll {
             genesis.schema().streams().size(),
             horizon,
             (stream, depot) -> closeOf(round, roster.names().get(depot), stream));
-    var logs = new DepotLogs(closes, lengths, List.copyOf(round.missing.keySet()), new TreeMap<>(round.replies));
+    var logs =
+        new DepotLogs(
+            closes, lengths, List.copyOf(round.missing.keySet()), new TreeMap<>(round.replies));
     round.askers.forEach(asker -> asker.accept(logs));
   }
 

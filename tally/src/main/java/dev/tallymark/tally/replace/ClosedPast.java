@@ -1,12 +1,12 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.tally.question.DepotLogs;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.analyzer.lookback.LookBack;
-import java.util.Map;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.question.DepotLogs;
+import java.util.Map;
 
 /**
  * How far the depots had come when a table was asked for. Questions, and programs that have been
@@ -29,7 +29,10 @@ record ClosedPast(long closed, long seen) {
       LogEnd end = reply.getValue();
       boolean ahead =
           fleet.sites().get(reply.getKey()) instanceof Site site
-              && site.status().closedAhead().filter(it -> it.horizon() >= end.horizon()).isPresent();
+              && site.status()
+                  .closedAhead()
+                  .filter(it -> it.horizon() >= end.horizon())
+                  .isPresent();
       if (!ahead && end.horizon() <= wallMillis) {
         closed = Math.max(closed, end.horizon());
         seen = end.newest() <= wallMillis ? Math.max(seen, end.newest()) : seen;

@@ -1,8 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.tally.question.DepotLogs;
-import dev.tallymark.node.fleet.Site;
-
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -12,9 +9,11 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
+import dev.tallymark.tally.question.DepotLogs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +44,14 @@ import java.util.stream.LongStream;
  */
 final class Cutover {
   /** What all of a node's cutovers work with. */
-  record Context(Host host, Genesis genesis, Answers answers, LogPoll poll, Witnesses witnesses, Consumer<Consumer<DepotLogs>> depots, Workers workers) {}
+  record Context(
+      Host host,
+      Genesis genesis,
+      Answers answers,
+      LogPoll poll,
+      Witnesses witnesses,
+      Consumer<Consumer<DepotLogs>> depots,
+      Workers workers) {}
 
   private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
 
@@ -235,7 +241,12 @@ final class Cutover {
         outcome -> {
           Optional<AnswerFence> fence = catalog.current().revisions().fenceWith(mine);
           if (fence.isPresent()) {
-            poll(fence, replies -> awaitSites(programs.isEmpty() ? 0 : fence.get().id(), () -> then.accept(fence.get(), replies)));
+            poll(
+                fence,
+                replies ->
+                    awaitSites(
+                        programs.isEmpty() ? 0 : fence.get().id(),
+                        () -> then.accept(fence.get(), replies)));
           } else if (outcome == Catalog.Outcome.UNKNOWN) {
             finish(new ReplaceOutcome.Unknown());
           } else {

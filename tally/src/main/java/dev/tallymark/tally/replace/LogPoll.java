@@ -1,11 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import java.util.function.Function;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
-import dev.tallymark.seal.Time;
-import java.util.TreeSet;
-
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -17,6 +11,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
 import java.util.Collection;
@@ -25,14 +20,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Asks every tally node how far its logs of some programs have come, and answers such questions. It
@@ -44,7 +42,8 @@ final class LogPoll {
    *
    * @param unsure the nodes that cannot tell yet how far subscribers had come before a restart
    */
-  record Replies(SortedMap<String, List<LogMark>> byNode, List<String> silent, List<String> unsure) {
+  record Replies(
+      SortedMap<String, List<LogMark>> byNode, List<String> silent, List<String> unsure) {
     LongStream of(int index, ToLongFunction<LogMark> part) {
       return byNode.values().stream().mapToLong(marks -> part.applyAsLong(marks.get(index)));
     }
@@ -171,7 +170,14 @@ final class LogPoll {
     Kind kind = in.constant(Kind.values());
     long name = in.fixed();
     switch (kind) {
-      case QUESTION -> reply(from, name, in.natural(), in.natural(), in.list(In::natural), !in.hasMore() || in.flag());
+      case QUESTION ->
+          reply(
+              from,
+              name,
+              in.natural(),
+              in.natural(),
+              in.list(In::natural),
+              !in.hasMore() || in.flag());
       case FENCE_IN_USE -> heardAt.replace(name, now());
       case REPLY -> {
         if (open.get(name) instanceof Poll poll && awaited(poll).contains(from)) {

@@ -1,9 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.tally.question.DepotLogs;
-import java.util.function.Function;
-import java.util.OptionalLong;
-
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -15,11 +11,13 @@ import dev.tallymark.node.fleet.OldTables;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
+import dev.tallymark.tally.question.DepotLogs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,7 +59,8 @@ public final class Replacements {
       Function<Deployment, OptionalLong> unknownHighWater) {
     this.catalog = catalog;
     var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
-    context = new Cutover.Context(host, genesis, answers, poll, witnesses, depots, new Workers(host));
+    context =
+        new Cutover.Context(host, genesis, answers, poll, witnesses, depots, new Workers(host));
     poll.follow(catalog.current());
     host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
   }

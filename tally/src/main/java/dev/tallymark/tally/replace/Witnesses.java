@@ -1,19 +1,19 @@
 package dev.tallymark.tally.replace;
 
-import java.util.function.BiConsumer;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
-import java.util.function.Consumer;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.RevisionReport;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.tallymark.node.Host;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.node.link.RevisionReport;
 import java.util.Set;
-import dev.tallymark.node.fleet.Site;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.tallymark.node.Topic;
 
 /**
  * Keeps a node on an old disk from giving the answers of rules that have been replaced (I4).
@@ -127,7 +127,8 @@ public final class Witnesses {
     if (ofTallies.stream().anyMatch(one -> one.sure() && one.lastRevision() <= fleet.version())) {
       return true;
     }
-    long heard = sites.stream().filter(site -> members(site).anyMatch(reports::containsKey)).count();
+    long heard =
+        sites.stream().filter(site -> members(site).anyMatch(reports::containsKey)).count();
     return 2 * heard > sites.size()
         && reports.values().stream().allMatch(one -> one.lastRevision() <= fleet.version());
   }

@@ -1,18 +1,17 @@
 package dev.tallymark.tally.twin;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import dev.tallymark.node.Network;
-import dev.tallymark.node.Topic;
-
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Network;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

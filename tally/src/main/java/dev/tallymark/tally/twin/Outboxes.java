@@ -41,7 +41,9 @@ final class Outboxes {
     for (int to = 0; shards > 1 && to < shards; to++) {
       toShards.add(new Outbox(host, place.to(to), saved.map(In::natural).orElse(0L)));
     }
-    toAnswers = new Outbox(points.behindCloses(host), place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
+    toAnswers =
+        new Outbox(
+            points.behindCloses(host), place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
   }
 
   void write(Out out) {

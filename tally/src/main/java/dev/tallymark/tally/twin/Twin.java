@@ -199,7 +199,11 @@ public final class Twin {
       arrangements.deleteOrphans();
       outboxes =
           new Outboxes(
-              host, frontier.furthest(), place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
+              host,
+              frontier.furthest(),
+              place,
+              fleet.shards().size(),
+              restored.map(Checkpoints.Restored::sent));
       fence = new WriteOffFence(host, place, frontier, new Fencing());
       notary =
           new Notary(
