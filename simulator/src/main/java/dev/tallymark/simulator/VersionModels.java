@@ -71,6 +71,12 @@ final class VersionModels {
     return stretches().stream().anyMatch(one -> one.model.followingFrom(through).contains(row));
   }
 
+  /** No version is in force before the program's start. */
+  long beginningOf(int number) {
+    Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
+    return Math.max(version(number).from(), last.requestedStart().start());
+  }
+
   boolean isInModel(Row row, int number) {
     return of(number).followingFrom(Time.FOR_EVER).contains(row);
   }
@@ -86,15 +92,21 @@ final class VersionModels {
             .filter(later -> later.number() > number)
             .mapToLong(ProgramVersion::from)
             .reduce(Time.FOR_EVER, Math::min);
+    long start = Math.max(from, stretches().getFirst().after);
     boolean early =
-        from != Time.NEVER && model.coveredBy(from).contains(row) && model.hasExactStamps();
-    return (model.coveredBy(until).contains(row) && !early)
-        || model.coveredBy(Time.NEVER).contains(row);
+        model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row);
+    if (model.coveredBy(Time.NEVER).contains(row)) {
+      // It follows from tables alone, so it is the version's if that is ever in force.
+      return beginningOf(number) < until;
+    }
+    return model.coveredBy(until).contains(row) && !early;
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {
     return stretch.model.isFinalThrough(row, through)
-        && (stretch.after == Time.NEVER || !stretch.model.coveredBy(stretch.after).contains(row));
+        && (stretch.after == Time.NEVER
+            || !stretch.model.coveredBy(stretch.after).contains(row)
+            || stretch.model.givenBetween(stretch.after, through).contains(row));
   }
 
   private List<Stretch> stretches() {

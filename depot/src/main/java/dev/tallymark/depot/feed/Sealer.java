@@ -134,6 +134,9 @@ final class Sealer {
       strayPassedPromise = false;
       rowsPassedOldClose = false;
       flow.seal(codec.encode(sealed, flow.nextSerial(), flow.acknowledgedSerial()), now);
+    } else if (moved) {
+      // No further entry may come, and a drain waits for the end of the log.
+      again.accept(sealedAt + POSITION_SEAL_MILLIS - now);
     }
   }
 
