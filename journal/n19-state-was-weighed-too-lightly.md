@@ -13,4 +13,4 @@ A large table no longer admits rows in batches if each searches for its depots, 
 
 **Test.** `TrueWeightTest`, `ArrangedWeightTest` and `LargeGroupTest`.
 
-**Cost.** The same state weighs somewhat more, so it spills sooner. Needs are packed from a table's 1,024th row on, and not its 8,192nd.
+**Cost.** The same state weighs somewhat more, so it spills sooner. Needs are packed from a table's 256th row on, and not its 8,192nd.

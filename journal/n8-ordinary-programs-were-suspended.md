@@ -2,7 +2,7 @@
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| Programs were suspended for memory while the disk had room | The filters of watched keys could not spill, and a group's filter, with room for four times all programs' keys, was billed to its first member | Large filters lie in the program's pages and have no group. A member pays for the room that it reserves, and the arrangement for the rest. Needs and waiting rows go into pages sooner | `ArrangedWeightTest` |
+| Programs were suspended for memory while the disk had room | The filters of watched keys could not spill, and a group's filter, with room for four times all programs' keys, was billed to its first member | Large filters lie in the program's pages and have no group. A member pays for the room that it reserves, and the arrangement for the rest. Needs and waiting rows go into pages sooner, and from half of the quota on, pages that were taken early move to the disk | `ArrangedWeightTest`, `EarlyPagesTest` |
 | So were programs that kept nothing | A lower lane gave way however little it held | A lane with under 3% of the quota does not | `KennelTest` |
 | A program was suspended for its output when a silent depot came back | Each rest cut its savings to twice its state | Each candidate that waits keeps what one input earned | `NeedlessSuspensionTest` |
 | A twin that alone had suspended a program was never mended, and was copied | It was repaired only where facts expire | It is always repaired, and counts as no copy until then. If the other twin runs the program but cannot be copied, the program is evaluated afresh | the same |

@@ -1,4 +1,5 @@
 package dev.tallymark.engine;
+import java.util.function.Consumer;
 
 import dev.tallymark.engine.store.Words;
 import java.lang.foreign.MemorySegment;
@@ -29,6 +30,14 @@ public interface Pages {
    * fastest.
    */
   MemorySegment take();
+
+  /**
+   * The same, for a page that may be moved between two runs. {@code moved} is then given a copy,
+   * which takes its place.
+   */
+  default MemorySegment take(Consumer<MemorySegment> moved) {
+    return take();
+  }
 
   /** The engine has done with a page. One that is dropped gives nothing back. */
   void give(MemorySegment page);

@@ -229,6 +229,7 @@ public final class Leash {
   /** {@code unpaged} is the part that is not in {@link #pages}. It is seldom asked for. */
   public void weigh(long bytes, LongSupplier unpaged) {
     stateBytes = bytes;
+    room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
     long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
     kennel.weigh(this, onHeap, onDisk, bytes - explainedBytes);

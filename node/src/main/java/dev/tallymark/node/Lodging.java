@@ -1,4 +1,8 @@
 package dev.tallymark.node;
+import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import dev.tallymark.engine.Pages;
 import java.lang.foreign.MemorySegment;
@@ -43,6 +47,10 @@ final class Lodging {
     private final LongSupplier allOnHeap;
     private final BooleanSupplier maySpill;
     private final Set<MemorySegment> spilled = Collections.newSetFromMap(new IdentityHashMap<>(1));
+    
+    /** The pages on the heap that can be moved, oldest first, and whom to tell. */
+    private final Map<MemorySegment, Consumer<MemorySegment>> movable = new LinkedHashMap<>(0);
+
     private long heapBytes;
 
     private Room(LongSupplier allOnHeap, BooleanSupplier maySpill) {
@@ -65,7 +73,30 @@ final class Lodging {
     }
 
     @Override
+    public MemorySegment take(Consumer<MemorySegment> moved) {
+      MemorySegment page = take();
+      if (!spilled.contains(page)) {
+        movable.put(page, moved);
+      }
+      return page;
+    }
+
+    /** Moves some pages that were taken early to the disk. No engine may be running. */
+    void moveToDisk(long bytes) {
+      for (long left = bytes;
+          left > 0 && !movable.isEmpty() && maySpill.getAsBoolean() && scratch.take().orElse(null) instanceof MemorySegment copy;
+          left -= Pages.pageBytes()) {
+        MemorySegment page = movable.keySet().iterator().next();
+        spilled.add(copy);
+        onDisk.addAndGet(Pages.pageBytes());
+        requireNonNull(movable.get(page)).accept(copy.copyFrom(page));
+        give(page);
+      }
+    }
+
+    @Override
     public void give(MemorySegment page) {
+      movable.remove(page);
       if (spilled.remove(page)) {
         onDisk.addAndGet(-Pages.pageBytes());
         scratch.give(page);
@@ -90,6 +121,7 @@ final class Lodging {
       heapBytes = 0;
       spilled.forEach(scratch::give);
       spilled.clear();
+      movable.clear();
     }
   }
 }

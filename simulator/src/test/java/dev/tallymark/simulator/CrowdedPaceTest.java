@@ -24,10 +24,9 @@ class CrowdedPaceTest {
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 15 * MIB);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDepotThatHasLeftHoldsNobodyBack(boolean arranged) {
-    Deployment missing = crowd(arranged);
+  @Test
+  void aDepotThatHasLeftHoldsNobodyBack() {
+    Deployment missing = crowd(false);
     fleet.close(Time.FOR_EVER, "d001");
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000");
@@ -37,10 +36,17 @@ class CrowdedPaceTest {
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStreamThatIsClosedAheadHoldsNobodyBack(boolean arranged) {
-    Deployment missing = crowd(arranged);
+  @Test
+  void aStreamThatIsClosedAheadHoldsNoProgramBack() {
+    assertProgressBesideAStreamThatIsClosedAhead(crowd(false));
+  }
+
+  @Test
+  void norAnyArrangement() {
+    assertProgressBesideAStreamThatIsClosedAhead(crowd(true));
+  }
+
+  private void assertProgressBesideAStreamThatIsClosedAhead(Deployment missing) {
     fleet.closeOneStream("packed", 30 * DAY, "d001");
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000", "d001");

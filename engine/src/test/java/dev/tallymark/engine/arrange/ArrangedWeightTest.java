@@ -40,7 +40,7 @@ class ArrangedWeightTest {
     }
     long before = rows.heapBytes();
     scanEachKey(127);
-    assertThat(rows.heapBytes() - before).isGreaterThan(30L * 128 * KEYS - 20_000);
+    assertThat(rows.heapBytes() - before).isGreaterThan(3L * 1_100 * KEYS);
     assertThat(indexOfFirstKey()).isNotNull();
 
     while (rows.dropOldestBelow(125)) {}

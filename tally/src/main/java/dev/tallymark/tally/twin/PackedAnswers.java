@@ -167,7 +167,8 @@ final class PackedAnswers {
     bundle.progress = progress;
     int pageBytes = (int) Pages.pageBytes();
     for (int at = 0; at < bytes.length; at += pageBytes) {
-      bundle.pages.add(pages.take());
+      int number = bundle.pages.size();
+      bundle.pages.add(pages.take(copy -> bundle.pages.set(number, copy)));
       MemorySegment.copy(bytes, at, bundle.pages.getLast(), JAVA_BYTE, 0, Math.min(pageBytes, bytes.length - at));
     }
     bundles.add(bundle);

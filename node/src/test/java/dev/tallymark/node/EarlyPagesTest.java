@@ -1,0 +1,63 @@
+package dev.tallymark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.store.Words;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class EarlyPagesTest {
+  private static final long MIB = 1 << 20;
+
+  @Test
+  void pagesThatWereTakenEarlyMakeRoomForWhatCannotSpill() {
+    var kennel = new Kennel(new Quotas(1, 1, 50), 20 * MIB, new Roomy());
+    Leash leash = kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+    leash.fed(MIB);
+    var words = new Words(leash.pages());
+    long count = 8 * MIB / Long.BYTES;
+    LongStream.range(0, count).forEach(at -> words.set(at, at));
+    for (long unpaged = 0; unpaged <= 8 * MIB; unpaged += MIB) {
+      leash.weigh(8 * MIB + unpaged);
+    }
+
+    assertThat(leash.stopped()).isEmpty();
+    assertThat(LongStream.range(0, count).allMatch(at -> words.get(at) == at)).isTrue();
+  }
+
+  private record Roomy() implements Scratch {
+    @Override
+    public Optional<MemorySegment> take() {
+      return Optional.of(Arena.ofAuto().allocate(Pages.pageBytes(), Long.BYTES));
+    }
+
+    @Override
+    public void give(MemorySegment page) {}
+
+    @Override
+    public long roomBytes() {
+      return 1_000 * MIB;
+    }
+  }
+
+  private record Stopped() implements Clock {
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public long steadyMillis() {
+      return 0;
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {}
+  }
+}
