@@ -134,7 +134,7 @@ class Judge:
         timeline, version = program.timeline, program.versions.get(number)
         if not self.expect(version, "A7 V1", "an answer bears a version that is not listed", *where):
             return []
-        found = timeline.derivations(row, version.after, version.through)
+        found = timeline.derivations(row, version.after, version.through) or timeline.handed_to(row, version.after, version.through)
         if not found and version.after == timeline.start:
             found = timeline.before_start(row, version.shape, version.k)
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
@@ -156,7 +156,7 @@ class Judge:
         return found
 
     def closes_in(self, needs):
-        return {(depot, stream): through for stream, through, depots in needs for depot in self.history.awaited(through, depots)}
+        return {(depot, stream): through for stream, through, depots in sorted(needs, key=lambda need: need[1]) for depot in self.history.awaited(through, depots)}
 
     def names_a_stranger(self, derivations):
         """Only the closes of all others can show that a depot which has not joined has no facts."""
