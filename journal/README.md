@@ -196,6 +196,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W18: a full watch missed the later rows of some keys](w18-a-full-watch-missed-later-rows.md): one Bloom filter was asked, and two had to agree.
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
 - [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
+- [W13: answers were delivered before they were synced](w13-answers-were-delivered-before-their-sync.md): a power cut could take back an answer, and the close behind it.
+- [W10: a node on an old disk gave the answers of replaced rules](w10-an-old-disk-gave-replaced-rules.md): with no quorum it trusted its own copy of the catalog.
+- [W9: a change began behind a subscriber](w9-a-change-began-behind-a-subscriber.md): one node vouched for what another had delivered and forgotten.
+- [W5: answers came from a table that was not in force](w5-answers-of-a-table-that-was-not-in-force.md): an answer with no stamp belonged to any time, and only deployed readers guarded the past.
 - [N3: a table with an added column suspended the relation's older readers](n3-a-wider-table-suspended-its-readers.md): rows were cut to size only for plans of a later schema.
 - [X3: A stranger ended a tally node through the console](x3-a-stranger-ended-a-node-through-the-console.md)
 - [N1: A node refused its own cursors and seal ids](n1-a-node-refused-its-own-cursor.md)
