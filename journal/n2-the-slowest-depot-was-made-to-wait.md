@@ -8,7 +8,9 @@ and one that had closed a single stream ahead was stopped, though everybody wait
 **Fix.** A program has a stop for each stream that it reads, and a depot waits only if it is past all of them. So the depot that a stream waits for always goes on.
 Depots that are closed for ever or switched off set no stop. An arrangement is paced by its own stream, and a backfill takes no flow's turn for one that must wait.
 
-**Test.** `CrowdedPaceTest`, and a squeeze under which memory is always short.
+**Test.** `CrowdedPaceTest`, and its mutants.
 
 **Cost.** The terms that a twin sends have a further, optional field. A program is not paced while one of its streams stands still at every depot, so its state goes to disk instead.
 A depot of an older build still judges by its greatest close, until it is upgraded.
+
+**Not mended.** While memory is that full, a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.

@@ -49,14 +49,15 @@ class CrowdedPaceTest {
   private void assertProgressBesideAStreamThatIsClosedAhead(Deployment missing) {
     fleet.closeOneStream("packed", 30 * DAY, "d001");
     for (int hour = 1; hour <= 3; hour++) {
+      fleet.scan("late", "d000", hour * HOUR, "arrive");
       fleet.close(hour * HOUR, "d000", "d001");
+      fleet.settle();
     }
-    fleet.settle();
 
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
   }
 
-  /** Fills three quarters of the disk that the program's state may have. */
+  /** Fills most of the disk that the program's state may have. */
   private Deployment crowd(boolean arranged) {
     String source = arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing();
     Deployment missing = fleet.deploy("missing", source);
@@ -69,7 +70,7 @@ class CrowdedPaceTest {
     fleet.settle();
     long onDisk = fleet.tally("t0").disk().scratchBytes();
     assertThat(onDisk).isPositive();
-    fleet.tally("t0").disk().setScratchCapacity(onDisk / 3 * 4);
+    fleet.tally("t0").disk().setScratchCapacity(onDisk + MIB);
     fleet.settle();
     return missing;
   }
