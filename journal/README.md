@@ -184,6 +184,9 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
+- [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
+- [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [D11: `salvage` reported success for output that it could not write](d11-salvage-hid-a-full-disk.md)
 - [M1: A power cut erased lines of the audit log](m1-a-power-cut-erased-the-audit-log.md)
 - [N10: After a power cut soon after `up`, no node started](n10-a-power-cut-after-up-emptied-the-runtime.md)

@@ -260,6 +260,7 @@ public final class DepotNode implements Depot {
       feeds =
           new LaneFeeds(
               host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
+      feeds.overhear(member::heardFromTwin);
     }
 
     Optional<String> trouble() {

@@ -1,5 +1,6 @@
 package dev.tallymark.fakes;
 
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
@@ -45,6 +46,8 @@ public final class FakeDisk {
   private long scratchCapacity = 1L << 30;
   private long freeBytes = Long.MAX_VALUE;
   private @Nullable FakeScratch scratch;
+  private final List<DamagedStore> damagedStores = new ArrayList<>();
+  private int supersededStores;
 
   FakeDisk(World world, RandomGenerator random) {
     this.world = world;
@@ -84,6 +87,25 @@ public final class FakeDisk {
   /** The same for what is stored under these keys alone. It lies in wait until one is read. */
   public void corruptKeys(Predicate<byte[]> damaged) {
     corruptKeys = damaged;
+  }
+
+  /** Keeps what it has now as a damaged store, in which these keys cannot be read. */
+  public void keepAsDamaged(Predicate<byte[]> unreadable) {
+    var kept = new TreeMap<>(items);
+    kept.keySet().removeIf(unreadable);
+    int number = damagedStores.size();
+    damagedStores.add(
+        new DamagedStore() {
+          @Override
+          public List<byte[]> readable(byte[] key) {
+            return Stream.ofNullable(kept.get(key)).toList();
+          }
+
+          @Override
+          public List<byte[]> latest(byte[] key) {
+            return number < supersededStores ? List.of() : readable(key);
+          }
+        });
   }
 
   /** For an onlooker that reads through the node. A corrupt block goes on lying in wait. */
@@ -205,6 +227,16 @@ public final class FakeDisk {
       @Override
       public boolean isChecked() {
         return checked;
+      }
+
+      @Override
+      public List<DamagedStore> damagedStores() {
+        return List.copyOf(damagedStores);
+      }
+
+      @Override
+      public void supersedeDamagedStores() {
+        supersededStores = damagedStores.size();
       }
 
       @Override

@@ -51,6 +51,14 @@ public interface Disk {
     return true;
   }
 
+  /** The stores that this node has set aside, for when no other node has a whole copy. */
+  default List<DamagedStore> damagedStores() {
+    return List.of();
+  }
+
+  /** Records durably that the node is whole again, so that none of those holds its latest data. */
+  default void supersedeDamagedStores() {}
+
   /** Room on the same disk for state that outgrows memory. */
   default Scratch scratch() {
     return Scratch.NONE;

@@ -73,6 +73,7 @@ record Backup(
     }
     Folders.sync(store);
     Folders.sync(to);
+    Folders.sync(to.resolve(".."));
   }
 
   static Path storeIn(Path directory) {

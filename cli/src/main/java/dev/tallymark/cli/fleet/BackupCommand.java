@@ -1,5 +1,10 @@
 package dev.tallymark.cli.fleet;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import dev.tallymark.depot.pair.SiteBackup;
+import java.nio.channels.FileChannel;
+import java.util.Optional;
 import dev.tallymark.client.Trust;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -36,7 +41,7 @@ public final class BackupCommand extends FleetCommand {
 
   @Parameters(
       paramLabel = "NODE",
-      description = "A member of a depot, for its site. A tally node, for the catalog.")
+      description = "A member or a spare of a depot, for its site. A tally node, for the catalog.")
   private String name;
 
   @Option(
@@ -61,8 +66,8 @@ public final class BackupCommand extends FleetCommand {
     try (var _ = Folders.lock(dir.run(name + ".backup.lock"))) {
       long taken = System.currentTimeMillis();
       Folders.delete(claimed);
-      Files.move(snapshot(dir, node, new RocksPlace(data, RocksSettings.DEPOT)), claimed);
       try {
+        snapshot(dir, node, data, claimed);
         copy(claimed, node);
       } finally {
         Folders.delete(claimed);
@@ -75,22 +80,48 @@ public final class BackupCommand extends FleetCommand {
     System.out.printf("Backed up %s from %s to %s%n", Backup.read(to, config).subject(), name, to);
   }
 
-  private Path snapshot(FleetDir dir, Endpoint node, RocksPlace place)
+  private void snapshot(FleetDir dir, Endpoint node, Path data, Path claimed)
       throws IOException, InterruptedException {
     if (new Presence(dir, name).isRunning()) {
       askForSnapshot(dir, node);
+      Files.move(new RocksPlace(data, RocksSettings.DEPOT).snapshotDirectory(), claimed);
     } else {
-      try (Store stopped = place.open()) {
-        place.snapshot(stopped);
+      copyStopped(Backup.storeIn(data), Files.createDirectories(Backup.storeIn(claimed)));
+    }
+  }
+
+  /** Opening the store would change it, and upgrade that of an older build. */
+  private void copyStopped(Path store, Path copy) throws IOException {
+    Path lockFile = store.resolve("LOCK");
+    // This is RocksDB's own lock, so a node that starts meanwhile waits.
+    try (var lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new BadConfig(name + " has just started. Try again.");
+      }
+      for (Path file : Folders.list(store)) {
+        Path target = copy.resolve(store.relativize(file));
+        if (file.toString().endsWith(".sst")) {
+          Folders.linkOrCopy(file, target);
+        } else if (Files.isRegularFile(file) && !file.equals(lockFile)) {
+          Files.copy(file, target);
+        }
       }
     }
-    return place.snapshotDirectory();
   }
 
   private void copy(Path snapshot, Endpoint node) throws IOException {
+    var place = new RocksPlace(snapshot, RocksSettings.DEPOT);
     if (node.depot().isPresent()) {
+      place.verify();
+      try (Store store = place.openToRead()) {
+        Optional<String> objection = SiteBackup.objection(store::get, name);
+        if (objection.isPresent()) {
+          throw new BadConfig("There is no backup, since " + objection.get() + ".");
+        }
+      }
       Backup.copyStore(snapshot, to);
     } else {
+      place.requireWhole();
       copyCatalog(snapshot);
     }
     try (Store copy = new RocksPlace(to, RocksSettings.DEPOT).openToRead()) {

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import java.nio.file.StandardCopyOption;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -49,6 +50,15 @@ final class Folders {
       }
     }
     Files.deleteIfExists(path);
+  }
+
+  /** For a file that never changes. It keeps its time either way. */
+  static void linkOrCopy(Path from, Path to) throws IOException {
+    try {
+      Files.createLink(to, from);
+    } catch (IOException | UnsupportedOperationException _) {
+      Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
+    }
   }
 
   /** Makes a file, or the names in a directory, durable. */

@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -67,7 +67,8 @@ record Image(Path directory) {
       }
       Path draft = draftOf(own);
       for (Path file : Folders.list(shared)) {
-        linkOrCopy(file, draft.resolve(name(file)));
+        // The class cache is valid only for jars with the times that it saw.
+        Folders.linkOrCopy(file, draft.resolve(name(file)));
       }
       publish(draft, own);
     }
@@ -199,14 +200,7 @@ record Image(Path directory) {
     return Files.createDirectories(draft);
   }
 
-  // The class cache is valid only for jars with the times that it saw.
-  private static void linkOrCopy(Path from, Path to) throws IOException {
-    try {
-      Files.createLink(to, from);
-    } catch (IOException | UnsupportedOperationException _) {
-      Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
-    }
-  }
+  
 
   // Others' jars have their version in their name.
   private static String version(List<Path> jars) throws IOException {

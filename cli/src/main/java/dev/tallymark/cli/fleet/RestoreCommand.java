@@ -1,5 +1,9 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.host.RocksSettings;
+import dev.tallymark.server.host.RocksPlace;
+import dev.tallymark.node.Disk;
+import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
@@ -13,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code tallymark restore}. The node then treats the backup as it does any old disk (I4). */
+/** {@code tallymark restore}. A site goes on from a backup only once the tally nodes confirm it. */
 @Command(
     name = "restore",
     description = "Puts a backup into the data directory of a node that is stopped.",
@@ -61,6 +65,10 @@ public final class RestoreCommand extends FleetCommand {
     System.out.printf(
         "Restored %s to %s, as it was at %s. Now start the node.%n",
         backup.subject(), name, Instant.ofEpochMilli(backup.taken()));
+    System.out.println(
+        backup.depot().isPresent()
+            ? "The site takes nothing until the tally nodes confirm that the backup has all that they have seen."
+            : "A newer copy at a depot wins over it. If the tally nodes have run on empty disks since the backup was taken, every depot has a newer one.");
   }
 
   /** The node never sees half a store, wherever this is cut short. */
@@ -69,6 +77,13 @@ public final class RestoreCommand extends FleetCommand {
     Folders.delete(draft);
     Backup.copyStore(from, draft);
     backup.requireIntact(draft);
+    if (backup.depot().isPresent()) {
+      try {
+        new RocksPlace(draft, RocksSettings.DEPOT).amend(store -> SiteBackup.restoring(store::get));
+      } catch (Disk.Failure failure) {
+        throw new BadConfig("Nothing was restored: " + failure.getMessage());
+      }
+    }
     if (Files.exists(Backup.storeIn(data))) {
       Path aside = data.resolve("replaced-" + System.currentTimeMillis());
       Files.move(Backup.storeIn(data), aside);

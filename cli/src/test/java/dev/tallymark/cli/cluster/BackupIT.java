@@ -1,5 +1,7 @@
 package dev.tallymark.cli.cluster;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static dev.tallymark.cli.cluster.Shell.succeed;
@@ -99,6 +101,45 @@ class BackupIT {
         assertThat(missing.through(2 * DAY).column("parcel")).containsExactly("Lost");
       }
       tally.insist("PUT", "/v1/programs/reached", program("reached")).is(201);
+    }
+  }
+
+  @Test
+  void aSparesBackupRestoresTheSiteEvenIntoASpare() throws Exception {
+    try (Cluster cluster =
+        Cluster.up(temp, "--depots", 1, "--spares", 1, "--tallies", 1, "--clock", "manual")) {
+      Path backup = temp.resolve("backup");
+      cluster.node("d000-a").insist("POST", "/v1/facts/scan", scan("Kept", "d000", 1)).is(200);
+      List<Node> site = Stream.of("d000-a", "d000-b", "d000-c").map(cluster::node).toList();
+      Shell.eventually(
+          "a backup of the spare that has the fact",
+          () -> {
+            succeed(Shell.run("rm", "-rf", backup));
+            tallymark("backup", "--dir", cluster.dir(), "d000-c", "--to", backup);
+            return tallymark(
+                    "salvage", "--dir", cluster.dir(), "scan", "--from", backup, "--as", "d000")
+                .output()
+                .contains("Kept");
+          });
+      for (Node node : site) {
+        node.signal("STOP");
+      }
+      for (Node node : site) {
+        node.kill();
+      }
+      Object[] listing = {"ls", "-l", "--full-time", site.getLast().data().resolve("store")};
+      String before = Shell.run(listing).output();
+      succeed(tallymark("backup", "--dir", cluster.dir(), "d000-c", "--to", temp.resolve("other")));
+      assertThat(Shell.run(listing).output()).as("the stopped store").isEqualTo(before);
+      for (Node node : site) {
+        destroy(node);
+      }
+
+      succeed(tallymark("restore", "--dir", cluster.dir(), "d000-c", "--from", backup));
+      succeed(tallymark("up", "--dir", cluster.dir()));
+
+      assertThat(site.getFirst().insist("GET", "/v1/facts/scan", "").is(200).text())
+          .contains("Kept");
     }
   }
 

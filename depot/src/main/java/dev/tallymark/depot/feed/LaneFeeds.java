@@ -37,6 +37,12 @@ import java.util.function.Predicate;
  * critical lane hears of a close first, and the others when its seals have had time to pass.
  */
 public final class LaneFeeds {
+  /** Hears what twins say, even while this member does not lead. */
+  @FunctionalInterface
+  public interface ReplyListener {
+    void heard(String from, Route route, Reply reply);
+  }
+
   private static final int DEPOTS_PER_MILLI = 10;
   private static final long MAX_HEAD_START_MILLIS = 60;
 
@@ -61,6 +67,7 @@ public final class LaneFeeds {
 
   private final Alarm following;
   private final Predicate<Fleet> hasKey;
+  private ReplyListener overhearing = (_, _, _) -> {};
   private Fleet fleet;
   private long followDue = Long.MIN_VALUE;
   private long version = -1;
@@ -106,6 +113,10 @@ public final class LaneFeeds {
     following = new Alarm(clock, this::followCatalog);
     catalog.watch(this::catalogChanged);
     committed.watch(this::changed);
+  }
+
+  public void overhear(ReplyListener listener) {
+    overhearing = listener;
   }
 
   /** Those who read the log in one lane, for expiry. */
@@ -193,6 +204,7 @@ public final class LaneFeeds {
     var in = new In(body);
     Route route = Route.read(in);
     Reply reply = Reply.read(in);
+    overhearing.heard(from, route, reply);
     if (reply instanceof Reply.Open) {
       catchUp(route.lane()); // the twin may have seen more of the log in another lane
     }

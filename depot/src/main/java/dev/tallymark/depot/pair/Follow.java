@@ -31,7 +31,7 @@ final class Follow extends Session {
     this.onAdopted = onAdopted;
     state =
         new Message.State(
-            invitation, name, self.standing().term(), self.claim(), self.oldCopies.lacking());
+            invitation, name, self.standing().term(), self.claim(), self.oldCopies.lacking(), self.isRestored());
   }
 
   Message.Invitation invitation() {
@@ -79,6 +79,7 @@ final class Follow extends Session {
               self.log.truncate(claim.end().position());
               Standing synced = self.standing().syncedIn(claim.synced());
               self.save(self.isMember() ? synced : synced.fence());
+              self.markRestored(false);
               afterSync(this::finishAdopting);
             });
     catchUp.proceed();

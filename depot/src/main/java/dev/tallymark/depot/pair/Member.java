@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.node.link.Route;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Host;
@@ -35,6 +37,7 @@ public final class Member {
   private final Silence outOfStep;
   private final Orientation orientation;
   private final Failover failover;
+  private final Mending mending;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
@@ -50,6 +53,7 @@ public final class Member {
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
     failover = new Failover(self, peers, outOfStep, steps);
+    mending = new Mending(self, peers, () -> enter(null));
   }
 
   public void start() {
@@ -79,6 +83,15 @@ public final class Member {
                       self.oldCopies.learn(point);
                       stopIfOldCopy();
                     }));
+  }
+
+  /** A twin has said something about a flow, whether or not this node serves any. */
+  public void heardFromTwin(String from, Route route, Reply reply) {
+    restoreCheck().ifPresent(check -> check.receive(from, route, reply));
+  }
+
+  private Optional<RestoreCheck> restoreCheck() {
+    return session instanceof Reconcile opening ? opening.restoreCheck() : Optional.empty();
   }
 
   public SiteClock time() {
@@ -126,6 +139,10 @@ public final class Member {
     } else if (self.oldCopies.lacking().isPresent()) {
       return Optional.of(
           OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
+    } else if (restoreCheck().isPresent()) {
+      return Optional.of(
+          "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing"
+              .formatted(restoreCheck().get().awaited()));
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");
@@ -167,6 +184,8 @@ public final class Member {
           steps.reset();
         }
       }
+      case Message.Want want -> mending.receive(from.name, want);
+      case Message.Offer offer -> mending.receive(from.name, offer);
       case Message.Heavy(long weight) -> failover.expectHeavyCall(weight);
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
       case Message.Answer(long id, byte[] result) -> listener.answered(id, result);
@@ -240,6 +259,7 @@ public final class Member {
     }
     if (orientation.done() && !self.isMember() && !busy) {
       self.belongTo(beat.log(), true);
+      self.markRestored(false);
       var warm = new Warm(self, owner, beat.committed(), () -> enter(null));
       enter(warm);
       warm.start();
@@ -308,6 +328,9 @@ public final class Member {
     }
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
       enter(null);
+    }
+    if (!isRetired()) {
+      mending.tick(lost != null);
     }
     orientation.tick();
     open();
@@ -405,6 +428,7 @@ public final class Member {
 
     void adopted() {
       lost = null;
+      mending.reconciled();
       failover.reconciled();
     }
 

@@ -39,13 +39,28 @@ sealed interface Message {
    * Answers a hello and names the session. The sender's log stands still until an adopt.
    *
    * @param lacking a committed point that the sender's log does not pass through
+   * @param restored its log may be an old copy, which the tally nodes have yet to confirm
    */
   record State(
-      Invitation invitation, long session, long term, Claim claim, Optional<LogPoint> lacking)
-      implements Message {}
+      Invitation invitation, long session, long term, Claim claim, Optional<LogPoint> lacking, boolean restored) implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */
   record Gone(long session) implements Message {}
+
+  /**
+   * From a member that is {@link Mending} its log: have you no whole one either?
+   *
+   * @param entries whether it needs those that follow the point
+   */
+  record Want(long log, Point from, boolean entries) implements Message {}
+
+  /**
+   * Answers a want with whatever the sender has.
+   *
+   * @param claim that of a backup which was restored into a spare
+   */
+  record Offer(Point from, List<Entry> entries, Optional<Base> base, Optional<Claim> claim)
+      implements Message {}
 
   /** A call of this weight is about to occupy the members, so silence means less for a while. */
   record Heavy(long weight) implements Message {}

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import java.util.Optional;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.fleet.Catalog;
@@ -42,6 +43,7 @@ final class Reconcile extends Session {
   private Phase phase = Phase.GREETING;
   private long term;
   private @Nullable CatchUp catchUp;
+  private @Nullable RestoreCheck restoreCheck;
 
   Reconcile(Self self, String peer, LongSupplier knownCommitted, Listener listener) {
     super(self, peer, Message.NO_SESSION);
@@ -52,6 +54,11 @@ final class Reconcile extends Session {
 
   boolean recruits() {
     return !self.pair().has(peer);
+  }
+
+  /** Present while a restored log waits for the word of the tally nodes. */
+  Optional<RestoreCheck> restoreCheck() {
+    return Optional.ofNullable(restoreCheck);
   }
 
   void start() {
@@ -104,6 +111,13 @@ final class Reconcile extends Session {
       listener.lost("neither member has all of the depot's log");
       return;
     }
+    // A member that was not restored vouches for a copy that is no stronger than its own.
+    boolean vouchedFor =
+        (!self.isRestored() && !theirsIsBest)
+            || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0);
+    if (!vouchedFor) {
+      self.markRestored(true);
+    }
     boolean creating = best.log() == Log.UNNAMED;
     self.belongTo(creating ? Self.freshName(self.host) : best.log(), best.registered());
     Point target = creating ? self.log.end() : best.end();
@@ -116,9 +130,26 @@ final class Reconcile extends Session {
             () -> {
               self.log.truncate(target.position());
               // The term is on this disk before the other claims it, so it is never drawn twice.
-              afterSync(this::offer);
+              afterSync(vouchedFor ? this::offer : this::checkRestoredLog);
             });
     catchUp.proceed();
+  }
+
+  private void checkRestoredLog() {
+    restoreCheck =
+        new RestoreCheck(
+            this,
+            lacking -> {
+              restoreCheck = null;
+              if (lacking.isEmpty()) {
+                offer();
+              } else {
+                self.oldCopies.learn(lacking.get());
+                self.oldCopies.report();
+                listener.lost(OldCopyGuard.REASON);
+              }
+            });
+    restoreCheck.ask();
   }
 
   private void offer() {
@@ -136,6 +167,7 @@ final class Reconcile extends Session {
     }
     self.time.heard(ack.wallMillis());
     self.save(self.standing().syncedIn(term));
+    self.markRestored(false);
     afterSync(self.standing().registered() ? () -> listener.reconciled(this) : this::register);
   }
 

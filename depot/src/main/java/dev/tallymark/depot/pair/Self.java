@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.node.Space;
+import dev.tallymark.node.Batch;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class Self {
   private static final Logger LOGGER = LoggerFactory.getLogger(Member.class);
 
+  /** Present while its log is one that was restored, and that no pair has gone on from. */
+  static final byte[] RESTORED = Space.PAIR.key().octet(1).toBytes();
+
   final Host host;
   final Catalog catalog;
   final String depot;
@@ -24,6 +29,7 @@ final class Self {
 
   private Standing standing;
   private long attempts;
+  private boolean restored;
 
   Self(Host host, Catalog catalog, Site site, Log log) {
     this.host = host;
@@ -33,6 +39,7 @@ final class Self {
     time = new SiteClock(host.clock());
     incarnation = freshName(host);
     standing = Standing.load(host.disk(), Pair.of(site));
+    restored = host.disk().get(RESTORED) != null;
   }
 
   /** Never 0, and never drawn before: a counter on disk could come back old. */
@@ -82,6 +89,18 @@ final class Self {
     if (!next.equals(standing)) {
       standing = next;
       next.save(host.disk());
+    }
+  }
+
+  boolean isRestored() {
+    return restored;
+  }
+
+  /** Durable with the next sync. */
+  void markRestored(boolean next) {
+    if (next != restored) {
+      restored = next;
+      host.disk().write(next ? new Batch().put(RESTORED, new byte[0]) : new Batch().delete(RESTORED));
     }
   }
 

@@ -16,13 +16,14 @@ import dev.tallymark.seal.Out;
  * @param synced its log has all that was committed before this term; 0 if it never had
  */
 record Standing(Pair pair, boolean fenced, boolean registered, long term, long synced) {
-  private static final byte[] KEY = Space.PAIR.key().toBytes();
+  static final byte[] KEY = Space.PAIR.key().toBytes();
 
   static Standing load(Disk disk, Pair first) {
     byte[] bytes = disk.get(KEY);
-    if (bytes == null) {
-      return new Standing(first, false, false, 0, 0);
-    }
+    return bytes == null ? new Standing(first, false, false, 0, 0) : decode(bytes);
+  }
+
+  static Standing decode(byte[] bytes) {
     var in = new In(bytes);
     var saved =
         new Standing(
@@ -42,9 +43,13 @@ record Standing(Pair pair, boolean fenced, boolean registered, long term, long s
   }
 
   void save(Disk disk) {
+    disk.write(new Batch().put(KEY, encode()));
+  }
+
+  byte[] encode() {
     var out = new Out().natural(pair.epoch()).text(pair.owner()).text(pair.replica());
     out.flag(fenced).flag(registered).natural(term).natural(synced).natural(pair.sparesSince());
-    disk.write(new Batch().put(KEY, out.toBytes()));
+    return out.toBytes();
   }
 
   Standing in(Pair next) {

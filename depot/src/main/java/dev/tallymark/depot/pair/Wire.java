@@ -1,5 +1,7 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.depot.Entry;
+import java.util.List;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Point;
@@ -28,6 +30,16 @@ final class Wire {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
         point(m.lacking(), out);
+        if (m.restored()) {
+          out.flag(true);
+        }
+      }
+      case Message.Want m -> m.from().write(out.octet(13).fixed(m.log()).flag(m.entries()));
+      case Message.Offer m -> {
+        m.from().write(out.octet(14));
+        out.list(m.entries(), Entries::write).flag(m.claim().isPresent());
+        m.claim().ifPresent(claim -> claim.write(out));
+        m.base().ifPresent(base -> base.write(out));
       }
       case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
@@ -76,7 +88,7 @@ final class Wire {
               Point.read(in));
       case 1 -> new Message.Hello(invitation(in), Pair.read(in), point(in));
       case 2 ->
-          new Message.State(invitation(in), in.fixed(), in.natural(), Claim.read(in), point(in));
+          new Message.State(invitation(in), in.fixed(), in.natural(), Claim.read(in), point(in), in.hasMore() && in.flag());
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
       case 5 -> new Message.Answer(in.fixed(), in.rest());
@@ -94,8 +106,22 @@ final class Wire {
       case 10 -> new Message.Ack(in.fixed(), in.natural(), in.natural(), in.natural(), in.signed());
       case 11 -> new Message.Heavy(in.natural());
       case 12 -> new Message.Rebase(in.fixed(), Base.read(in));
+      case 13 -> {
+        long log = in.fixed();
+        boolean entries = in.flag();
+        yield new Message.Want(log, Point.read(in), entries);
+      }
+      case 14 -> offer(in);
       default -> throw new In.Malformed("not a message of the pair");
     };
+  }
+
+  private static Message.Offer offer(In in) {
+    Point from = Point.read(in);
+    List<Entry> entries = in.list(Entries::read);
+    Optional<Claim> claim = in.flag() ? Optional.of(Claim.read(in)) : Optional.empty();
+    Optional<Base> base = in.hasMore() ? Optional.of(Base.read(in)) : Optional.empty();
+    return new Message.Offer(from, entries, base, claim);
   }
 
   private static Out invitation(Message.Invitation invitation, Out out) {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Scratch;
@@ -64,6 +65,16 @@ final class GroupCommitDisk implements Disk {
   @Override
   public boolean isChecked() {
     return checked.getAsBoolean();
+  }
+
+  @Override
+  public List<DamagedStore> damagedStores() {
+    return store.damagedStores();
+  }
+
+  @Override
+  public void supersedeDamagedStores() {
+    store.supersedeDamagedStores();
   }
 
   @Override

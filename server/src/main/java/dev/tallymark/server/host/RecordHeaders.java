@@ -50,12 +50,11 @@ final class RecordHeaders {
 
   /** A write-ahead log ends at such a record, as at any other that is torn. A manifest is lost. */
   static void screen(Path store) throws IOException {
+    screenManifests(store);
     try (Stream<Path> files = Files.list(store)) {
       for (Path file : files.toList()) {
         String name = String.valueOf(file.getFileName());
-        if (name.startsWith("MANIFEST-") && firstRecycled(file).isPresent()) {
-          throw new Failure(Failure.Kind.CORRUPT, name + " has a record of an unknown type");
-        }
+        
         OptionalLong end = name.endsWith(".log") ? firstRecycled(file) : OptionalLong.empty();
         if (end.isPresent()) {
           keepUncut(store, name);
@@ -63,6 +62,14 @@ final class RecordHeaders {
             log.truncate(end.getAsLong());
           }
         }
+      }
+    }
+  }
+
+  static void screenManifests(Path store) throws IOException {
+    for (String name : RocksPlace.namesIn(store)) {
+      if (name.startsWith("MANIFEST-") && firstRecycled(store.resolve(name)).isPresent()) {
+        throw new Failure(Failure.Kind.CORRUPT, name + " has a record of an unknown type");
       }
     }
   }

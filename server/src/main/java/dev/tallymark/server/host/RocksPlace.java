@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.Batch;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Disk;
@@ -40,12 +41,18 @@ public record RocksPlace(
   public Store open() {
     RocksDB.loadLibrary();
     Path store = data.toAbsolutePath().resolve("store");
+    List<Path> damaged;
     try {
       createDurably(store);
       keepPrivate(store);
       keepPrivate(data);
       requireWhole(store, false);
       RecordHeaders.dropUncut(store);
+      damaged =
+          namesIn(data).stream()
+              .filter(name -> name.startsWith(DamagedDirectory.PREFIX))
+              .map(data.toAbsolutePath()::resolve)
+              .toList();
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
@@ -53,6 +60,7 @@ public record RocksPlace(
     try {
       opened.requireNoHole();
       opened.markSyncs(store);
+      opened.standBeside(damaged);
       opened.requireFormat(store, objection);
       return opened;
     } catch (Failure | Store.Foreign refusal) {
@@ -96,9 +104,18 @@ public record RocksPlace(
 
   /** Throws unless every block can be read, and nothing that was synced is missing. */
   public void verify() {
+    check(true);
+  }
+
+  /** Throws if anything that was synced is missing. Each later read checks its own block. */
+  public void requireWhole() {
+    check(false);
+  }
+
+  private void check(boolean everyBlock) {
     RocksDB.loadLibrary();
     try {
-      requireWhole(data.toAbsolutePath().resolve("store"), true);
+      requireWhole(data.toAbsolutePath().resolve("store"), everyBlock);
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
@@ -143,7 +160,7 @@ public record RocksPlace(
   @Override
   public void setAside() {
     Path store = data.resolve("store");
-    Path aside = data.resolve("damaged-" + System.currentTimeMillis());
+    Path aside = data.resolve(DamagedDirectory.PREFIX + System.currentTimeMillis());
     try {
       if (Files.exists(store)) {
         Files.move(store, aside);
@@ -182,6 +199,18 @@ public record RocksPlace(
   /** It is a data directory itself. Whoever asked for the snapshot renames it, to keep it. */
   public Path snapshotDirectory() {
     return data.toAbsolutePath().resolve("snapshot");
+  }
+
+  /** Writes to a store that no node has open, and leaves it in the format that it has. */
+  public void amend(Function<Store, Batch> change) {
+    verify();
+    Path store = data.toAbsolutePath().resolve("store");
+    try (RocksStore opened = RocksStore.open(store, settings)) {
+      opened.requireNoHole();
+      opened.markSyncs(store);
+      opened.write(change.apply(opened));
+      opened.sync();
+    }
   }
 
   /** Changes no file, so the checksums of a backup stay true. */

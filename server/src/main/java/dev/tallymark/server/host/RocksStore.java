@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
@@ -50,6 +51,7 @@ final class RocksStore implements Store {
   private final Litter litter = new Litter();
   private final AtomicLong written = new AtomicLong();
   private long writtenWhenTidied;
+  private List<DamagedDirectory> damaged = List.of();
 
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
@@ -281,6 +283,26 @@ final class RocksStore implements Store {
     }
   }
 
+  void standBeside(List<Path> damagedDirectories) {
+    damaged = damagedDirectories.stream().map(it -> new DamagedDirectory(it, settings)).toList();
+  }
+
+  @Override
+  public List<DamagedStore> damagedStores() {
+    return List.copyOf(damaged);
+  }
+
+  @Override
+  public void supersedeDamagedStores() {
+    try {
+      for (DamagedDirectory directory : damaged) {
+        directory.supersede();
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
   @Override
   public Scratch scratch() {
     return scratch;
@@ -288,6 +310,7 @@ final class RocksStore implements Store {
 
   @Override
   public void close() {
+    damaged.forEach(DamagedDirectory::close);
     scratch.close();
     db.close();
     if (syncMark != null) {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
@@ -76,6 +77,13 @@ public interface Store extends AutoCloseable {
   default void snapshot(Path directory) {
     throw new UnsupportedOperationException("this store is not in files");
   }
+
+  /** Those that were set aside in the same place. They end with this store. */
+  default List<DamagedStore> damagedStores() {
+    return List.of();
+  }
+
+  default void supersedeDamagedStores() {}
 
   /** It ends with the store. */
   default Scratch scratch() {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import java.util.Arrays;
 import dev.tallymark.node.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -57,6 +58,14 @@ final class WriteCounter {
     }
     db.write(options, edits);
     last++;
+  }
+
+  /** The number of the write that a key marks, or 0 if it is no marker. */
+  static long numberOf(byte[] key) {
+    boolean marks =
+        key.length == FROM.length + Long.BYTES
+            && Arrays.equals(key, 0, FROM.length, FROM, 0, FROM.length);
+    return marks ? ByteBuffer.wrap(key).getLong(FROM.length) : 0;
   }
 
   private static byte[] marker(long number) {

@@ -1,0 +1,90 @@
+package dev.tallymark.depot.log;
+
+import dev.tallymark.depot.Entry;
+import dev.tallymark.node.DamagedStore;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+
+/** The entries of a log that damaged stores still have. Their digests say how they fit together. */
+public final class LogRemnants {
+  private static final int CHUNK_ENTRIES = 4096;
+  private static final long CHUNK_WEIGHT = 1 << 20;
+
+  private final List<DamagedStore> stores;
+  private final long name;
+  private final Hasher hasher = new Hasher();
+
+  public LogRemnants(List<DamagedStore> stores, long name) {
+    this.stores = stores;
+    this.name = name;
+  }
+
+  /** Where the log in one of the stores ended, if that is certain. */
+  public Optional<Point> endIn(DamagedStore store) {
+    return store.latest(Log.HEAD).stream()
+        .map(In::new)
+        .filter(head -> head.fixed() == name)
+        .map(In::natural)
+        .max(Comparator.naturalOrder())
+        .flatMap(length -> pointIn(store, length));
+  }
+
+  /** The latest base, for a log whose first entries had expired. */
+  public Optional<Base> base() {
+    return stores.stream()
+        .flatMap(store -> store.readable(Log.BASE).stream())
+        .map(bytes -> Base.read(new In(bytes)))
+        .filter(base -> base.log() == name)
+        .max(Comparator.comparingLong(base -> base.point().position()));
+  }
+
+  /** Some entries that follow a point. It stops at a hole, and where two histories go on. */
+  public List<Entry> after(Point from, long until) {
+    var entries = new ArrayList<Entry>();
+    long weight = 0;
+    Point at = from;
+    while (at.position() < until && weight < CHUNK_WEIGHT && entries.size() < CHUNK_ENTRIES) {
+      List<Stored> next = following(at);
+      if (next.size() != 1) {
+        break;
+      }
+      entries.add(next.getFirst().entry());
+      weight += Entries.weight(entries.getLast());
+      at = new Point(at.position() + 1, next.getFirst().digest());
+    }
+    return entries;
+  }
+
+  private List<Stored> following(Point point) {
+    var byDigest = new HashMap<Long, Stored>();
+    for (DamagedStore store : stores) {
+      for (byte[] bytes : store.readable(Log.key(point.position()))) {
+        Stored stored = Stored.decode(point.position(), bytes);
+        var encoded = new Out();
+        Entries.write(stored.entry(), encoded);
+        if (stored.digest() == hasher.chain(point.digest(), encoded.toBytes())) {
+          byDigest.put(stored.digest(), stored);
+        }
+      }
+    }
+    return List.copyOf(byDigest.values());
+  }
+
+  private Optional<Point> pointIn(DamagedStore store, long length) {
+    if (length == 0) {
+      return Optional.of(new Point(0, name));
+    }
+    Optional<Point> expired = base().map(Base::point).filter(point -> point.position() == length);
+    List<Point> found =
+        store.readable(Log.key(length - 1)).stream()
+            .map(bytes -> new Point(length, Stored.decode(length - 1, bytes).digest()))
+            .distinct()
+            .toList();
+    return expired.or(() -> found.size() == 1 ? Optional.of(found.getFirst()) : Optional.empty());
+  }
+}

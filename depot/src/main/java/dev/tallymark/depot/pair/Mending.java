@@ -1,0 +1,196 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Base;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.LogRemnants;
+import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.DamagedStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Puts a log together again at a site where neither member has a whole one.
+ *
+ * <p>A member whose store was set aside reads from it what it once claimed. It then takes each
+ * entry from that store or from any node of the site, until the digest shows that it has that very
+ * log again. The result counts as a restored copy, which the tally nodes must confirm.
+ *
+ * <p>A member with a whole log never answers, so that its partner is refilled in the usual way.
+ */
+final class Mending {
+  private final Self self;
+  private final Peers peers;
+
+  /** Ends the session, which counts on the log standing still. */
+  private final Runnable beforeChange;
+
+  /** The strongest claim of its damaged stores, once that has been looked for. */
+  private Optional<Claim> formerClaim = Optional.empty();
+
+  private boolean looked;
+
+  /** The claim of a backup that was restored into a spare. */
+  private Optional<Claim> sparesClaim = Optional.empty();
+
+  Mending(Self self, Peers peers, Runnable beforeChange) {
+    this.self = self;
+    this.peers = peers;
+    this.beforeChange = beforeChange;
+  }
+
+  /** {@code lost} says that the owner has found no whole log in the pair. */
+  void tick(boolean lost) {
+    if (isNeeded() && (!damagedStores().isEmpty() || (lost && peers.includeSpares()))) {
+      want(self.partner(), true);
+    }
+  }
+
+  void receive(String from, Message.Want want) {
+    boolean leadsOrSoonWill = self.isMember() && hasWholeLog() && !self.isRestored();
+    if (leadsOrSoonWill || !self.site().log().equals(OptionalLong.of(want.log()))) {
+      return;
+    }
+    Log log = self.log;
+    Point point = want.from();
+    boolean ours = log.name() == want.log();
+    List<Entry> entries = List.of();
+    Optional<Base> base = Optional.empty();
+    if (want.entries()) {
+      var remnants = new LogRemnants(damagedStores(), want.log());
+      boolean inLog = ours && point.position() >= log.start() && log.passesThrough(point);
+      entries = inLog ? log.chunk(point.position(), log.length()) : entries;
+      entries = entries.isEmpty() ? remnants.after(point, Long.MAX_VALUE) : entries;
+      base = ours && log.start() > point.position() ? Optional.of(log.base()) : remnants.base();
+    }
+    boolean restoredSpare = ours && self.isRestored() && !self.isMember();
+    self.send(
+        from,
+        new Message.Offer(
+            point, entries, base, restoredSpare ? Optional.of(self.claim()) : Optional.empty()));
+  }
+
+  void receive(String from, Message.Offer offer) {
+    if (!isNeeded() || !offer.from().equals(reached())) {
+      return;
+    }
+    sparesClaim = offer.claim().filter(claim -> claim.log() == logName()).or(() -> sparesClaim);
+    Optional<Claim> goal = goal();
+    if (goal.isPresent() && advanceTowards(goal.get(), offer)) {
+      if (isNeeded()) {
+        want(self.partner(), remnants().after(reached(), reached().position() + 1).isEmpty());
+      }
+    } else if (from.equals(self.partner())) {
+      peers.all().stream()
+          .filter(peer -> !self.pair().has(peer.name))
+          .forEach(spare -> want(spare.name, true));
+    }
+  }
+
+  /** The pair has a whole log again, so nothing that was claimed before may be claimed anew. */
+  void reconciled() {
+    formerClaim = Optional.empty();
+    sparesClaim = Optional.empty();
+    if (hasWholeLog()) {
+      self.host.disk().supersedeDamagedStores();
+    }
+  }
+
+  /** Returns whether anything has changed. */
+  private boolean advanceTowards(Claim goal, Message.Offer offer) {
+    Point at = reached();
+    long end = goal.end().position();
+    if (at.position() >= end) {
+      return finish(goal);
+    }
+    List<Entry> own = remnants().after(at, end);
+    List<Entry> entries = own.isEmpty() ? offer.entries() : own;
+    Optional<Base> base =
+        remnants()
+            .base()
+            .filter(it -> liesBetween(it, at, end))
+            .or(() -> offer.base().filter(it -> entries.isEmpty() && liesBetween(it, at, end)));
+    if (base.isEmpty() && entries.isEmpty()) {
+      return false;
+    }
+    beforeChange.run();
+    self.belongTo(logName(), true);
+    if (base.isPresent()) {
+      self.log.restart(base.get());
+    } else {
+      self.log.append(entries.subList(0, (int) Math.min(entries.size(), end - at.position())));
+    }
+    self.host.disk().sync(() -> {}); // so that a power cut does not undo a long copy
+    return true;
+  }
+
+  private boolean liesBetween(Base base, Point from, long end) {
+    long position = base.point().position();
+    return base.log() == logName() && from.position() < position && position <= end;
+  }
+
+  private boolean finish(Claim goal) {
+    self.belongTo(logName(), true);
+    if (goal.end().position() < self.log.start() || !self.log.passesThrough(goal.end())) {
+      return false;
+    }
+    beforeChange.run();
+    self.markRestored(true);
+    self.save(self.standing().syncedIn(goal.synced()));
+    self.warn("has put its log together again, with " + self.log.length() + " entries");
+    return true;
+  }
+
+  private Optional<Claim> goal() {
+    if (!looked) {
+      looked = true;
+      formerClaim =
+          damagedStores().stream().flatMap(store -> claimOf(store).stream()).max(Claim.STRENGTH);
+    }
+    return formerClaim.or(() -> sparesClaim);
+  }
+
+  private Optional<Claim> claimOf(DamagedStore store) {
+    return store.readable(Standing.KEY).stream()
+        .map(Standing::decode)
+        .max(Comparator.comparingLong(Standing::term).thenComparingLong(Standing::synced))
+        .filter(standing -> standing.synced() > 0)
+        .flatMap(
+            standing ->
+                remnants().endIn(store).map(end -> new Claim(logName(), true, standing.synced(), end)));
+  }
+
+  private void want(String node, boolean entries) {
+    self.send(node, new Message.Want(logName(), reached(), entries));
+  }
+
+  private Point reached() {
+    return self.log.name() == logName() ? self.log.end() : new Point(0, logName());
+  }
+
+  private boolean isNeeded() {
+    return self.isMember()
+        && self.site().log().isPresent()
+        && !hasWholeLog()
+        && (self.log.name() == logName() || self.log.length() == 0);
+  }
+
+  private boolean hasWholeLog() {
+    return self.standing().synced() > 0
+        && self.claim().given(self.site().log()).registered();
+  }
+
+  private long logName() {
+    return self.site().log().orElseThrow();
+  }
+
+  private LogRemnants remnants() {
+    return new LogRemnants(damagedStores(), logName());
+  }
+
+  private List<DamagedStore> damagedStores() {
+    return self.host.disk().damagedStores();
+  }
+}

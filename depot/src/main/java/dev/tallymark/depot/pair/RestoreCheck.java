@@ -1,0 +1,121 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.seal.flow.Reply;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Holds a restored log against all that the fleet has seen of it, before the pair takes any call.
+ *
+ * <p>A twin opens a flow by naming every point of the log that it knows. So the owner has each twin
+ * open one, and serves none of them. The log passes once no twin, and no close that the catalog
+ * holds, has named a point that it lacks.
+ */
+final class RestoreCheck {
+  private record Twin(Route route, String node) {}
+
+  private final Session session;
+  private final Self self;
+
+  /** Is given the point that the log lacks, if there is one. */
+  private final Consumer<Optional<LogPoint>> done;
+
+  private final Set<Twin> agreed = new HashSet<>();
+
+  /** The catalog in a backup is old too, and may name other twins. */
+  private boolean catalogIsFresh;
+
+  private boolean asking;
+  private boolean finished;
+
+  RestoreCheck(Session session, Consumer<Optional<LogPoint>> done) {
+    this.session = session;
+    this.done = done;
+    self = session.self;
+  }
+
+  void ask() {
+    if (finished) {
+      return;
+    }
+    if (!catalogIsFresh && !asking) {
+      asking = true;
+      self.catalog.refresh(
+          fresh -> {
+            asking = false;
+            catalogIsFresh = fresh;
+          });
+    }
+    List<Twin> unheard = unheard();
+    Optional<LogPoint> lacking =
+        self.site().status().closedAhead().map(ClosedAhead::end).filter(self.oldCopies::isLacking);
+    if (lacking.isPresent() || (catalogIsFresh && unheard.isEmpty())) {
+      finish(lacking);
+    } else {
+      unheard.forEach(twin -> say(twin, new Forward.Hello(self.site().epoch())));
+      session.after(Session.RESEND_MILLIS, this::ask);
+    }
+  }
+
+  void receive(String from, Route route, Reply reply) {
+    var twin = new Twin(route, from);
+    if (finished || !unheard().contains(twin)) {
+      return;
+    }
+    if (reply instanceof Reply.Ack ack) {
+      say(twin, new Forward.Gone(ack.flow()));
+    } else if (reply instanceof Reply.Open open) {
+      Order.decode(open.have())
+          .points()
+          .filter(point -> point.position() > 0 && self.oldCopies.isLacking(point))
+          .findFirst()
+          .ifPresentOrElse(point -> finish(Optional.of(point)), () -> agreed.add(twin));
+    }
+  }
+
+  /** The tally nodes that it still waits for. */
+  List<String> awaited() {
+    return unheard().stream().map(Twin::node).distinct().sorted().toList();
+  }
+
+  private List<Twin> unheard() {
+    Fleet fleet = self.catalog.current();
+    var twins = new ArrayList<Twin>();
+    // No twin reads a depot that has not been admitted.
+    for (Lane lane : self.site().joinedAt().isPresent() ? Lane.BY_PRIORITY : List.<Lane>of()) {
+      if (lane.isAlwaysConnected() || fleet.runs().anyMatch(run -> run.priority() == lane)) {
+        for (int shard = 0; shard < fleet.shards().size(); shard++) {
+          for (String node : fleet.shards().get(shard)) {
+            twins.add(new Twin(new Route(lane, Route.DEPOT, shard), node));
+          }
+        }
+      }
+    }
+    twins.removeIf(agreed::contains);
+    return twins;
+  }
+
+  private void finish(Optional<LogPoint> lacking) {
+    finished = true;
+    done.accept(lacking);
+  }
+
+  private void say(Twin twin, Forward message) {
+    Out out = twin.route.start();
+    message.write(out);
+    self.host.network().send(twin.node, Topic.FLOW, out.toBytes());
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.node.Batch;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What taking and restoring a backup must know of a store of a site's node. */
+public final class SiteBackup {
+  /** Any member that was ever whole has at least as strong a claim. */
+  private static final long WEAKEST_TERM = 1;
+
+  private SiteBackup() {}
+
+  /** Why this store, which is read by key, is no use as a backup, if it is not. */
+  public static Optional<String> objection(Function<byte[], byte @Nullable []> store, String node) {
+    Optional<Standing> standing = standingIn(store);
+    if (standing.isEmpty() || (standing.get().synced() == 0 && !standing.get().registered())) {
+      return Optional.of(node + " has no copy of the depot's log");
+    }
+    return standing
+        .filter(it -> it.synced() == 0 && it.pair().has(node))
+        .map(_ -> node + " has not finished copying the depot's log");
+  }
+
+  /**
+   * What to write into a backup as it is restored. Its log then counts as whole, even that of a
+   * spare, but no pair goes on from it until the tally nodes have confirmed it.
+   */
+  public static Batch restoring(Function<byte[], byte @Nullable []> store) {
+    var batch = new Batch().put(Self.RESTORED, new byte[0]);
+    standingIn(store)
+        .filter(standing -> standing.synced() == 0 && standing.registered())
+        .ifPresent(spare -> batch.put(Standing.KEY, spare.syncedIn(WEAKEST_TERM).encode()));
+    return batch;
+  }
+
+  private static Optional<Standing> standingIn(Function<byte[], byte @Nullable []> store) {
+    return Optional.ofNullable(store.apply(Standing.KEY)).map(Standing::decode);
+  }
+}

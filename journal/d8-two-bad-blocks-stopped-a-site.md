@@ -1,0 +1,16 @@
+# D8: One bad block at each member stopped a site for good
+
+**How it showed.** One bit was flipped at each member. Both set their stores aside and said that every copy was lost, though every fact was intact on one disk or the other.
+
+**Cause.** Nothing read a store once it had been set aside.
+
+**Fix.** Where neither member has a whole log, `Mending` puts one together. A member reads from its damaged store where its log ended, and takes each entry from that store, its partner's, or a spare.
+The chain of digests proves the result, and appending builds the index anew. The log then counts as a restored one, so the tally nodes must confirm it.
+`DamagedDirectory` reads past bad blocks, past bad records of a write-ahead log, and without a manifest. It gives a value as the latest only if no lost write can hide a later one,
+and never once the node has been whole again, which the file `SUPERSEDED` records.
+
+**Test.** `MendingTest` and `DamagedDirectoryTest`.
+
+**Cost.** Two new messages of the pair, `Want` and `Offer`. A refill from a whole partner is as before.
+
+**Limits.** One of the two stores must still say where its log ended. If the damage hides that at both, the site stays stopped, since a shorter log would lose facts in silence. The ledger of disclosures is not mended.

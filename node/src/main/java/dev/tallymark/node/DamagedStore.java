@@ -1,0 +1,15 @@
+package dev.tallymark.node;
+
+import java.util.List;
+
+/** What can still be read of a store that its node has set aside. No call throws. */
+public interface DamagedStore {
+  /** Values that the key has had. They passed their checksums, but may have been overwritten. */
+  List<byte[]> readable(byte[] key);
+
+  /**
+   * Values among which the last one that was synced is sure to be. There are none if the damage may
+   * hide a later one, or if the node has had a whole store since.
+   */
+  List<byte[]> latest(byte[] key);
+}

@@ -1,0 +1,119 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Neither member of a site has a whole store, but between them they may have every entry. */
+class MendingTest {
+  private static final int SCANS = 20;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+  private final Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+
+  @Test
+  void eachTakesFromTheOtherWhatItCannotRead() {
+    scanAll();
+    condemn("d000-a", entry(3).or(entry(15)));
+    condemn("d000-b", entry(9));
+
+    expectEveryFact();
+  }
+
+  @Test
+  void aStoreWithADamagedIndexNeedsNothingFromItsPartner() {
+    scanAll();
+    fleet.member("d000-a").wipe();
+    condemn("d000-b", Space.FACTS::has);
+
+    expectEveryFact();
+  }
+
+  @Test
+  void aStoreThatDoesNotKnowWhereItEndedStillGivesItsEntries() {
+    scanAll();
+    condemn("d000-a", entry(3));
+    condemn("d000-b", key -> !entry(3).test(key));
+
+    expectEveryFact();
+  }
+
+  @Test
+  void aLogWhoseStartHasExpiredIsMendedFromItsBase() {
+    fleet.propose(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    fleet.scan("old", "d000", HOUR, "delivered");
+    fleet.close(10 * HOUR, "d000");
+    fleet.world.run(300_000);
+    long start = fleet.member("d000-a").node().log().start();
+    assertThat(start).isPositive();
+    scanAll();
+    condemn("d000-a", entry(start + 3));
+    condemn("d000-b", entry(start + 9));
+
+    expectEveryFact();
+  }
+
+  @Test
+  void anEntryThatNeitherCanReadKeepsTheSiteStopped() {
+    scanAll();
+    condemn("d000-a", entry(9));
+    condemn("d000-b", entry(9));
+
+    expectStopped();
+  }
+
+  @Test
+  void aStoreThatWasSetAsideLongAgoIsNeverTakenForTheLatest() {
+    scanAll();
+    condemn("d000-a", Space.FACTS::has);
+    fleet.member("d000-a").start();
+    fleet.settle();
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).crash());
+    fleet.scan("unseen", "d000", 12 * HOUR, "arrive");
+    site("d000").forEach(node -> fleet.member(node).wipe());
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
+
+    expectStopped();
+  }
+
+  private void scanAll() {
+    for (int parcel = 0; parcel < SCANS; parcel++) {
+      fleet.scan("p" + parcel, "d000", 11 * HOUR, "arrive");
+    }
+  }
+
+  private void condemn(String node, Predicate<byte[]> unreadable) {
+    fleet.member(node).disk().keepAsDamaged(unreadable);
+    fleet.member(node).wipe();
+  }
+
+  private static Predicate<byte[]> entry(long position) {
+    return key -> Arrays.equals(key, Space.LOG.key().octet(2).fixed(position).toBytes());
+  }
+
+  private void expectEveryFact() {
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.settle();
+    long length = fleet.member("d000-a").node().log().length();
+    scanAll();
+    assertThat(fleet.member("d000-a").node().log().length()).as("retries").isEqualTo(length);
+    fleet.close(40 * HOUR, "d000");
+    assertThat(fleet.answers("t0", missing)).hasSize(SCANS);
+  }
+
+  private void expectStopped() {
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.world.run(30_000);
+    assertThat(fleet.member("d000-a").node().health()).isInstanceOf(Health.NotServing.class);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.engine.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site that was restored takes nothing until every twin has confirmed its log. */
+class RestoredSiteTest {
+  private static final List<String> TALLIES = List.of("t0", "t1");
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+  private final Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void anOldBackupAcknowledgesNothingWhetherOrNotTheTallyNodesAreHeard(String node) {
+    FakeDisk.Copy backup = backUp();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    TALLIES.forEach(tally -> fleet.tally(tally).pause());
+    restore(backup, node);
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("restored", "[t0, t1]");
+
+    TALLIES.forEach(tally -> fleet.tally(tally).resume());
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  @Test
+  void theWordOfOneTwinIsNotEnough() {
+    FakeDisk.Copy backup = backUp();
+    fleet.tally("t0").crash();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    fleet.tally("t1").crash();
+    fleet.tally("t0").start();
+    restore(backup, "d000-a");
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
+  @Test
+  void aPartnerThatHasCopiedTheBackupDoesNotVouchForIt() {
+    FakeDisk.Copy backup = backUp();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    TALLIES.forEach(tally -> fleet.tally(tally).pause());
+    restore(backup, "d000-b");
+    fleet.settle();
+    fleet.member("d000-b").wipe();
+    fleet.member("d000-b").start();
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void aWholeBackupServesAndIsThenAnOrdinarySite(String node) {
+    restore(backUp(), node);
+    fleet.close(26 * HOUR, "d000");
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("kept", "d000", HOUR));
+
+    TALLIES.forEach(tally -> fleet.tally(tally).crash());
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    assertThat(health("d000-a")).isEqualTo(new Health.Serving());
+  }
+
+  @Test
+  void besideAPartnerThatHasTheLogItNeedsNobodysWord() {
+    FakeDisk.Copy backup = backUp();
+    TALLIES.forEach(tally -> fleet.tally(tally).crash());
+    fleet.member("d000-a").restore(asRestored(backup));
+    fleet.member("d000-a").start();
+    fleet.settle();
+
+    assertThat(health("d000-a")).isEqualTo(new Health.Serving());
+  }
+
+  private FakeDisk.Copy backUp() {
+    fleet.scan("kept", "d000", HOUR, "arrive");
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+    return fleet.member("d000-b").disk().copy();
+  }
+
+  private void restore(FakeDisk.Copy backup, String node) {
+    site("d000").forEach(member -> fleet.member(member).wipe());
+    fleet.member(node).restore(asRestored(backup));
+    site("d000").forEach(member -> fleet.member(member).start());
+  }
+
+  private static FakeDisk.Copy asRestored(FakeDisk.Copy backup) {
+    var items = new TreeMap<>(backup.items());
+    for (Batch.Edit edit : SiteBackup.restoring(items::get).edits()) {
+      items.put(((Batch.Put) edit).key(), ((Batch.Put) edit).value());
+    }
+    return new FakeDisk.Copy(items);
+  }
+
+  private List<Depot.Reply> repliesToAScannerThatKeepsTrying() {
+    var rows = List.of(Values.encode(List.of("new", "d000", HOUR + 1, "r", "arrive", 0L, "s")));
+    var replies = new ArrayList<Depot.Reply>();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      fleet.member("d000-a").call(node -> node.append(0, rows, false, replies::add));
+      fleet.world.run(100);
+    }
+    assertThat(replies).isNotEmpty();
+    return replies;
+  }
+
+  private Health health(String node) {
+    return fleet.member(node).node().health();
+  }
+}
