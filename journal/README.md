@@ -184,6 +184,7 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)

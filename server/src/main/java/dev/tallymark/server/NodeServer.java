@@ -1,5 +1,7 @@
 package dev.tallymark.server;
 
+import dev.tallymark.server.wire.Moves;
+import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
@@ -60,6 +62,7 @@ final class NodeServer {
   private final RecentCloses closes = new RecentCloses();
   private final Meter meter;
   private final Path keyFile;
+  private final Moves moves;
   private final Switchboard board;
   private final Transport transport;
 
@@ -79,6 +82,15 @@ final class NodeServer {
     board =
         new Switchboard(
             loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
+    Path heardMoves = data.resolve(MovedNodes.FILE);
+    moves =
+        new Moves(
+            name,
+            MovedNodes.read(dir.movesFile()).movedAt(),
+            MovedNodes.read(heardMoves).movedAt(),
+            this::isTallyOrOfThisSite,
+            known -> FleetDir.writeJson(heardMoves, new MovedNodes(known)));
+    board.heed(moves);
     meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
     transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }
@@ -123,6 +135,8 @@ final class NodeServer {
 
     Api.addRecentCloses(routes, supervisor, access, closes::json);
     board.heed(() -> membership(supervisor));
+    moves.whenSuperseded(
+        () -> supervisor.retire("it has been moved to another machine, and this is the old one"));
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     loop.execute(() -> config.toCall(self).forEach(transport::stayReachableBy));
@@ -138,6 +152,12 @@ final class NodeServer {
     loop.execute(
         () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
+  }
+
+  private boolean isTallyOrOfThisSite(String peer) {
+    return config.nodes().stream()
+        .filter(node -> node.name().equals(peer))
+        .anyMatch(node -> node.depot().isEmpty() || node.depot().equals(self.depot()));
   }
 
   private static Membership membership(Supervisor<?> supervisor) {

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
@@ -38,7 +39,7 @@ public final class MoveNodeCommand extends FleetCommand {
       Newcomers.rewriteClusterFile(dir);
     }
     System.out.printf(
-        "%s is to run on %s. Copy config and keys/%s there, and run `tallymark up --host %s`. Never start it on its old machine again.%n",
+        "%s is to run on %s. Copy config and keys/%s there, and run `tallymark up --host %s`. Its old machine is shut out by every node that has heard the new one.%n",
         name, host, host, host);
     if (keys.useTls()) {
       // This fails if the catalog waits for this very node. It is then run again once that is up.
@@ -67,6 +68,8 @@ public final class MoveNodeCommand extends FleetCommand {
       new Authority(keys).certifyAnew(moved);
     }
     new BlindingKeys(dir).distribute(next.nodes());
+    FleetDir.writeJson(
+        dir.movesFile(), MovedNodes.read(dir.movesFile()).with(name, System.currentTimeMillis()));
     FleetDir.writeJson(dir.fleetFile(), next);
     Files.deleteIfExists(keys.fileOf(old.host(), name));
   }

@@ -24,6 +24,10 @@ public record FleetDir(Path root) {
     return root.resolve("config/fleet.json");
   }
 
+  public Path movesFile() {
+    return root.resolve("config").resolve(MovedNodes.FILE);
+  }
+
   public Path schemaFile() {
     return root.resolve("config/schema.dl");
   }

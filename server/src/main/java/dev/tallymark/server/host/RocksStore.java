@@ -224,13 +224,20 @@ final class RocksStore implements Store {
     }
   }
 
+  /** Nothing checks a write-ahead log, so what only that holds is first moved into a table file. */
+  @Override
+  public void scrub() {
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(waiting);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+    verify();
+  }
+
   @Override
   public void verify() {
-    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
-      // Nothing checks a write-ahead log, so what only that holds is moved into a table file.
-      if (syncMark != null) {
-        db.flush(waiting);
-      }
+    try {
       db.verifyChecksum();
     } catch (RocksDBException e) {
       throw failure(e);

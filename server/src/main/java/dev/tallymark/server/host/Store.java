@@ -64,6 +64,11 @@ public interface Store extends AutoCloseable {
   /** Reads every block, to find damage that no other read meets. May run beside the other calls. */
   void verify();
 
+  /** The same for a store that has been written to since it was opened. */
+  default void scrub() {
+    verify();
+  }
+
   /** About how much {@link #verify} has to read. */
   long bytes();
 

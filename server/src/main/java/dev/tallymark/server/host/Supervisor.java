@@ -75,6 +75,7 @@ public final class Supervisor<R> {
   private @Nullable Mailbox mailbox;
   private @Nullable Snapshots snapshots;
   private boolean checked;
+  private @Nullable String retired;
   private String whyNot = "it is opening its disk";
   private long retryMillis = FIRST_RETRY_MILLIS;
   private long failedAtNanos = System.nanoTime();
@@ -147,7 +148,20 @@ public final class Supervisor<R> {
 
   /** Why nothing is running, in words for an operator. */
   public String whyNot() {
-    return whyNot;
+    return retired == null ? whyNot : retired;
+  }
+
+  /** Drops the state machines for good. On the loop, or before the start. */
+  public void retire(String reason) {
+    retired = reason;
+    running()
+        .ifPresent(
+            it ->
+                it.life()
+                    .enter(
+                        () -> {
+                          throw new Failure(Failure.Kind.FULL, reason);
+                        }));
   }
 
   /** Only while it runs. Calls back on another thread, with the reason if it failed. */
@@ -162,6 +176,9 @@ public final class Supervisor<R> {
   }
 
   private void open(Optional<Failure> suspicion) {
+    if (retired != null) {
+      return;
+    }
     diskThread.execute(
         () -> {
           try {
@@ -195,7 +212,7 @@ public final class Supervisor<R> {
     scrubber.after(
         scrubMillis / 2 + freshRandom().nextLong(scrubMillis / 2),
         () -> {
-          store.verify();
+          store.scrub();
           scrubLater(store, scrubber);
         });
   }
@@ -210,6 +227,10 @@ public final class Supervisor<R> {
   }
 
   private void begin(Store store, boolean whole) {
+    if (retired != null) {
+      diskThread.execute(store::close);
+      return;
+    }
     checked = whole;
     var sides = new ArrayList<SideThread>();
     var life = new Life(failure -> drop(store, sides, failure), halt);
@@ -272,7 +293,7 @@ public final class Supervisor<R> {
           loop.execute(() -> retry(failure));
         });
     whyNot = describe(failure);
-    LOG.warn("{} stops serving, because {}", name, whyNot);
+    LOG.warn("{} stops serving, because {}", name, whyNot());
   }
 
   private static String describe(Failure failure) {
@@ -282,6 +303,9 @@ public final class Supervisor<R> {
   }
 
   private void retry(Failure failure) {
+    if (retired != null) {
+      return;
+    }
     // A device's first error is simply tried again, since every start checks the store anyway.
     boolean suspect =
         failure.kind() == Failure.Kind.CORRUPT

@@ -1,5 +1,6 @@
 package dev.tallymark.server.wire;
 
+import dev.tallymark.seal.Out;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Format;
@@ -44,6 +45,8 @@ public final class Connection {
   private enum State {
     AWAITING_HELLO,
     AWAITING_PROOF,
+    /** The peer is being told that it is an old machine. It hangs up, or else time runs out. */
+    REFUSING,
     OPEN,
     CLOSED
   }
@@ -55,7 +58,8 @@ public final class Connection {
   private final byte[] hello;
   private final Frames frames = new Frames(MAX_GREETING_BYTES, this::frame);
   private State state = State.AWAITING_HELLO;
-  private byte[] expectedProof = {};
+  private byte[] theirHello = {};
+  private long peerMovedAt = Moves.NEVER;
   private String peer = "";
   private OptionalLong certifiedAt = OptionalLong.empty();
   private Format format = Format.WIRE;
@@ -71,7 +75,7 @@ public final class Connection {
     this.socket = socket;
     this.dialed = dialed;
     this.listener = listener;
-    hello = board.credentials().hello();
+    hello = board.credentials().hello(board.moves().own());
     socket.handler(this::read).closeHandler(_ -> close()).exceptionHandler(this::failed);
     gather(hello);
   }
@@ -172,15 +176,18 @@ public final class Connection {
           listener.received(this, frame);
         }
       }
-      case CLOSED -> {}
+      case REFUSING, CLOSED -> {}
     }
   }
 
-  private void greeted(byte[] theirHello) {
+  private void greeted(byte[] greeting) {
+    theirHello = greeting;
     try {
       var in = new In(theirHello);
       peer = in.text();
       format = new Format(in.index(), in.index());
+      in.raw(Credentials.CHALLENGE_BYTES);
+      peerMovedAt = in.hasMore() ? in.natural() : Moves.NEVER;
     } catch (In.Malformed _) {
       close();
       return;
@@ -188,19 +195,56 @@ public final class Connection {
     if (board.credentials().tls().isPresent()) {
       certifiedAt = Tls.issuedTo(peer, socket);
     }
-    if (board.credentials().tls().isPresent() && (certifiedAt.isEmpty() || isRevoked())) {
+    if (board.credentials().tls().isPresent() && certifiedAt.isEmpty()) {
+      close();
+      return;
+    }
+    if (board.moves().isSuperseded(peer, peerMovedAt)) {
+      state = State.REFUSING;
+      long latest = board.moves().latestOf(peer);
+      gather(new Out().raw(proofOfRefusal(dialed, hello, theirHello, latest)).fixed(latest).toBytes());
+      return;
+    }
+    if (isRevoked()) {
       close();
       return;
     }
     state = State.AWAITING_PROOF;
-    expectedProof = board.credentials().proof(!dialed, theirHello, hello);
     gather(board.credentials().proof(dialed, hello, theirHello));
   }
 
+  /** A refusal takes the place of the proof, and ends with when the receiver was moved. */
+  private byte[] proofOfRefusal(boolean byDialer, byte[] refusers, byte[] refused, long movedAt) {
+    byte[] subject = new Out().raw(refused).fixed(movedAt).text("moved").toBytes();
+    return board.credentials().proof(byDialer, refusers, subject);
+  }
+
+  private void heedIfRefusal(byte[] frame, int proofBytes) {
+    if (frame.length == proofBytes + Long.BYTES) {
+      var in = new In(frame);
+      byte[] proof = in.raw(proofBytes);
+      long movedAt = in.fixed();
+      if (MessageDigest.isEqual(proof, proofOfRefusal(!dialed, theirHello, hello, movedAt))) {
+        board.moves().refusedBy(peer, movedAt);
+      }
+    }
+  }
+
+  boolean isSuperseded() {
+    return state == State.OPEN && board.moves().isSuperseded(peer, peerMovedAt);
+  }
+
   private void check(byte[] proof) {
-    if (!MessageDigest.isEqual(proof, expectedProof) || !board.understands(peer, format)) {
+    byte[] expected = board.credentials().proof(!dialed, theirHello, hello);
+    heedIfRefusal(proof, expected.length);
+    if (!MessageDigest.isEqual(proof, expected)
+        || !board.understands(peer, format)
+        || !board.moves().admits(peer, peerMovedAt)) {
       close();
       return;
+    }
+    if (peerMovedAt != Moves.NEVER) {
+      board.closeSuperseded();
     }
     state = State.OPEN;
     heard();

@@ -16,7 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class Credentials {
   private static final String ALGORITHM = "HmacSHA256";
-  private static final int CHALLENGE_BYTES = 16;
+  static final int CHALLENGE_BYTES = 16;
 
   private final String name;
   private final Format format;
@@ -47,16 +47,15 @@ public final class Credentials {
     return format;
   }
 
-  /** The first frame of a connection: name, format, and a challenge that is never used again. */
-  byte[] hello() {
+  /**
+   * The first frame of a connection: name, format, a challenge that is never used again, and when
+   * this node was moved, if it was.
+   */
+  byte[] hello(long movedAt) {
     byte[] challenge = new byte[CHALLENGE_BYTES];
     random.nextBytes(challenge);
-    return new Out()
-        .text(name)
-        .natural(format.version())
-        .natural(format.oldest())
-        .raw(challenge)
-        .toBytes();
+    Out hello = new Out().text(name).natural(format.version()).natural(format.oldest()).raw(challenge);
+    return (movedAt == Moves.NEVER ? hello : hello.natural(movedAt)).toBytes();
   }
 
   /** The second frame. It says which end made it, so that it cannot be played back to its maker. */

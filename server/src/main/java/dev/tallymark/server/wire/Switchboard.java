@@ -39,11 +39,13 @@ public final class Switchboard {
   private final NetClient client;
   private final List<NetServer> servers = new ArrayList<>();
   private Supplier<Membership> membership = () -> Membership.NONE;
+  private Moves moves;
 
   public Switchboard(Loop loop, Credentials credentials, Budget unsent, int tickMillis) {
     this.loop = loop;
     this.credentials = credentials;
     this.unsent = unsent;
+    moves = Moves.unsaved(credentials.name());
     this.tickMillis = tickMillis;
     var options =
         new NetClientOptions()
@@ -71,6 +73,20 @@ public final class Switchboard {
   /** Refuses peers whose certificates are revoked, and hangs up on them within a tick. */
   public void heed(Supplier<Membership> newest) {
     membership = newest;
+  }
+
+  /** Before it makes or accepts any connection. */
+  public void heed(Moves saved) {
+    moves = saved;
+  }
+
+  Moves moves() {
+    return moves;
+  }
+
+  /** Hangs up on the old machine of a node whose new one has just been heard. */
+  void closeSuperseded() {
+    List.copyOf(connections).stream().filter(Connection::isSuperseded).forEach(Connection::close);
   }
 
   Membership membership() {

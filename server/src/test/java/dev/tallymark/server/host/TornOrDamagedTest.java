@@ -109,7 +109,7 @@ class TornOrDamagedTest {
     try (Store store = place.open()) {
       store.write(new Batch().put(new byte[1], value(0)));
       long before = store.bytes();
-      store.verify();
+      store.scrub();
       assertThat(store.bytes()).isGreaterThan(before);
     }
   }

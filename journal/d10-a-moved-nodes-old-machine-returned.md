@@ -1,0 +1,14 @@
+# D10: The old machine of a moved node took its name over
+
+**How it showed.** An old owner ran for a few seconds, and its replica never found the new one again. When both members had been moved, their old machines formed a pair, and acknowledged 300 scans that were lost.
+
+**Cause.** Nothing told two machines with one name apart, except a revocation, which needs TLS and a line to the catalog.
+
+**Fix.** `move-node` records the time of the move in `config/moves.json`, and the node names it in every greeting. A peer saves it in its data directory before the connection opens, and refuses that name
+with any earlier time (`Moves`). A new member is filled from its partner, so the partner's old machine knows of the move too. A machine that is refused by a tally node or by a node of its own site saves that, and serves no more.
+
+**Test.** `MovesTest`.
+
+**Cost.** A moved node's greeting has one more number. A node that cannot write that small file does not hear the moved node until it can.
+
+**What cannot be known.** If both members are replaced at once from a backup, neither old machine has met a new one. Cut off together, they are a site whose line is down, which must serve. They stop when they reach a tally node.

@@ -1,0 +1,27 @@
+package dev.tallymark.server.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A file that says when nodes were last moved to another machine. The configuration has one, and so
+ * has a node that has heard of a move. The times only have to rise.
+ */
+public record MovedNodes(SortedMap<String, Long> movedAt) {
+  public static final String FILE = "moves.json";
+
+  public static MovedNodes read(Path file) throws IOException {
+    return Files.exists(file)
+        ? FleetDir.read(file, MovedNodes.class)
+        : new MovedNodes(new TreeMap<>());
+  }
+
+  public MovedNodes with(String node, long now) {
+    var next = new TreeMap<>(movedAt);
+    next.put(node, Math.max(now, movedAt.getOrDefault(node, 0L) + 1));
+    return new MovedNodes(next);
+  }
+}
