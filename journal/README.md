@@ -184,6 +184,8 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
+- [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)

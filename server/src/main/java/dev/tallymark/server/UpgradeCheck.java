@@ -4,7 +4,7 @@ import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Planned;
+
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import java.nio.file.Files;
@@ -24,7 +24,7 @@ record UpgradeCheck(FleetDir dir, Genesis genesis) {
     }
     Fleet fleet = Catalogs.savedOn(oldStore, genesis);
     List<String> losing =
-        new Version1Programs(oldStore, genesis, fleet, program -> Planned.of(program, genesis))
+        new Version1Programs(fleet)
             .losingTheirState();
     if (losing.isEmpty()) {
       return Optional.empty();

@@ -164,6 +164,29 @@ class StoredPlansTest {
   }
 
   @Test
+  void aNodeThatCannotRunAPlanStillTakesEveryAnswerOfItsLane() {
+    fleet.propose(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    Deployment program = programIn(fleet.propose(ADD.with(OTHER)));
+    fleet.scan("a", "d000", 1, "arrive");
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.world.run(60_000);
+    assertThat(fleet.member("d000-a").node().log().start()).isPositive();
+    var withDigests = new TreeMap<>(fleet.tally("t2").disk().items());
+    fleet.member("d000-a").disk().items().entrySet().stream()
+        .filter(item -> Space.CATALOG.has(item.getKey()))
+        .forEach(item -> withDigests.put(item.getKey(), item.getValue()));
+    fleet.tally("t2").restore(new FakeDisk.Copy(withDigests));
+    // So that the program gets no new plan.
+    fleet.world.network().lose(message -> message.topic() == Topic.PROGRESS);
+    fleet.tally("t2").start();
+    fleet.settle();
+    fleet.scan("b", "d001", 6 * HOUR, "depart");
+
+    assertThat(answers(program)).containsExactlyInAnyOrderElementsOf(ANSWERS);
+    assertThat(savedAt("t2").planBytes()).isEqualTo(Long.BYTES);
+  }
+
+  @Test
   void aProgramThatNoTwinCanRunDoesNotPinTheFactsOfAnother() {
     assertFactsExpireBeside(List.of(ADD.with(OWN)));
   }

@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.tally.Tally;
+import java.util.Optional;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +15,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Planned;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import java.io.IOException;
@@ -66,20 +68,24 @@ class UnreadableCheckpointsTest {
   }
 
   @Test
-  void oneWhoseLookBackIsStillStoredGoesOnFromItsCheckpoint() throws IOException {
+  void noProgressIsGuessedFromACheckpointThatMayBeAheadOfTheAnswers() throws IOException {
     upgradeFrom("expired-facts.gz");
     fleet.close(60 * HOUR, "d000", "d001");
 
-    assertThat(answers("per_depot"))
-        .containsExactly(List.of("d000", HOUR, 1L), List.of("d001", 26 * HOUR, 1L));
-    assertThat(fleet.tally("t2").node().suspended(program("per_depot"))).isEmpty();
+    assertThat(answers("per_depot")).containsExactly(List.of("d000", HOUR, 1L));
+    assertThat(fleet.events("t2", program("per_depot"), Optional.empty()))
+        .noneMatch(Tally.Progress.class::isInstance);
+    assertThat(fleet.tally("t2").node().suspended(program("per_depot")))
+        .get()
+        .asString()
+        .contains("have expired");
   }
 
   @Test
   void everyNodeCanTellBeforehandWhichProgramsWouldLoseTheirState() throws IOException {
     restoreFrom("expired-facts.gz");
     for (String node : List.of("t0", "t2", "d000-a")) {
-      assertThat(losingTheirState(node)).containsExactly("missing", "page_once");
+      assertThat(losingTheirState(node)).containsExactly("missing", "page_once", "per_depot");
     }
     restoreFrom("all-facts.gz");
     assertThat(losingTheirState("t0")).isEmpty();
@@ -131,8 +137,7 @@ class UnreadableCheckpointsTest {
   private List<String> losingTheirState(String node) {
     Disk disk = machine(node).disk().durableView();
     Genesis genesis = fleet.genesis();
-    return new Version1Programs(
-            disk, genesis, Catalogs.savedOn(disk, genesis), program -> Planned.of(program, genesis))
+    return new Version1Programs(Catalogs.savedOn(disk, genesis))
         .losingTheirState();
   }
 

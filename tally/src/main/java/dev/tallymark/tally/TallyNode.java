@@ -34,7 +34,7 @@ import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Twin;
-import dev.tallymark.tally.upgrade.Version1Programs;
+
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -107,7 +107,7 @@ public final class TallyNode implements Tally {
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
-    restoreProgressOfVersion1(genesis);
+    
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -319,13 +319,7 @@ public final class TallyNode implements Tally {
     return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
   }
 
-  /** Before the twins drop the checkpoints of that version. */
-  private void restoreProgressOfVersion1(Genesis genesis) {
-    var old = new Version1Programs(host.disk(), genesis, catalog.current(), this::planOf);
-    for (Deployment program : old.withExpiredFacts()) {
-      old.progressOf(program).ifPresent(through -> answers.restoreProgress(program, through));
-    }
-  }
+  
 
   /** Without a quorum its own copy will do, unless that is empty, as after the loss of its disk. */
   private void askForVersion() {

@@ -121,6 +121,9 @@ public final class UpCommand extends FleetCommand {
   private Launch start(FleetDir dir) throws IOException, InterruptedException {
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       FleetConfig config = configure(dir);
+      if (!DownCommand.running(dir, config).isEmpty()) {
+        RunningBuild.requireSameWire(dir);
+      }
       if (acceptStateLoss) {
         FleetDir.write(dir.stateLossAcceptedFile(), new byte[0]);
       }

@@ -435,8 +435,9 @@ public final class AnswerLane {
         return false;
       }
       // They wait until the program has a plan that this node can run too, and is evaluated afresh.
-      if (answers.keySet().stream()
-          .anyMatch(id -> counted(id) instanceof ProgramRun run && !run.canAdd())) {
+      if (answers.values().stream()
+          .flatMap(List::stream)
+          .anyMatch(one -> counted(one.program()) instanceof ProgramRun run && !run.canAdd(one))) {
         return false;
       }
       if (!closes.edits().isEmpty()) {

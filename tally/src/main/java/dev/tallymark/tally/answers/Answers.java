@@ -180,13 +180,6 @@ public final class Answers {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.progress() : Time.NEVER;
   }
 
-  /** The program had made this progress under a build that did not store it. */
-  public void restoreProgress(Deployment program, long through) {
-    AnswerLog log = logOf(program);
-    log.progressed(Time.NEVER, through);
-    log.save();
-  }
-
   /** Makes the answers of the program with this origin durable, and then tells their progress. */
   public void saveProgress(long origin, LongConsumer done) {
     if (byOrigin.get(origin) instanceof AnswerLog log) {

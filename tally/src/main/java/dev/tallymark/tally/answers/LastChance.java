@@ -45,7 +45,8 @@ final class LastChance {
 
   /** {@code Time.FOR_EVER} if nothing in the row bounds it. */
   long of(int output, byte[] row) {
-    long latest = Time.NEVER;
+    // A plan that this node cannot run has no sends, though other nodes give its answers.
+    long latest = tables.containsKey(output) ? Time.NEVER : Time.FOR_EVER;
     for (Optional<Table> table : tables.getOrDefault(output, List.of())) {
       if (table.isEmpty() || table.get().complete().isEmpty()) {
         return Time.FOR_EVER;

@@ -127,9 +127,11 @@ final class ProgramRun {
     return !previous && log.suspended().isEmpty();
   }
 
-  /** Only the plan that made an answer says which output it belongs to. */
-  boolean canAdd() {
-    return planned().unusable().isEmpty();
+  /** If an answer does not say which output it belongs to, only the plan that made it can. */
+  boolean canAdd(Item.Derived answer) {
+    return answer.namesItsOutput()
+        ? answer.send() < planned().plan().outputs().size()
+        : planned().unusable().isEmpty();
   }
 
   /** Both twins send each answer, and a restarted one sends some again. */
@@ -156,7 +158,10 @@ final class ProgramRun {
       if (!tenure.includes(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
         continue;
       }
-      int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
+      int output =
+          answer.namesItsOutput()
+              ? answer.send()
+              : ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       if (log.add(output, answer.tuple(), tenure.version())) {
         checkIsAboveProgress(answer.tuple());
         added = true;

@@ -432,11 +432,11 @@ public final class Twin {
   }
 
   private void send(Planned planned, Item.Derived item) {
-    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
+    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer answer)) {
       outboxes.route(planned, item);
     } else if (!isBeforeStart(planned, item.tuple())
         && planned.program().tenure().includes(item.tuple().stamp())) {
-      notary.add(item);
+      notary.add(item.asAnswerOf(answer.output()));
     }
   }
 

@@ -1,0 +1,11 @@
+# K10: The upgrade from version 1 guessed how far answers had come
+
+**How it showed.** By reading. A program whose first facts had expired went on from a little before its twins' checkpoints, and announced that time as `progress`. Answers that were further behind were missed in silence.
+
+**Cause.** Version 1 stored no progress, and a checkpoint's place in the logs says nothing certain about what has been derived or delivered.
+
+**Fix.** Nothing is guessed. Every such program counts as losing its state, so the nodes refuse the upgrade and name it. If the operator accepts that, it keeps its answers, is suspended, and says why.
+
+**Test.** `UnreadableCheckpointsTest.noProgressIsGuessedFromACheckpointThatMayBeAheadOfTheAnswers`, which takes the place of the test that expected the guess.
+
+**Cost.** Programs with a short look-back, which used to go on, must now be added again with a `start`. No release has written version 1.
