@@ -40,6 +40,7 @@ class RestoredSiteTest {
     TALLIES.forEach(tally -> fleet.tally(tally).resume());
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
     assertThat(health("d000-a")).asString().contains("old copy");
+    assertThat(fleet.tally("t0").node().troubles()).hasSize(1);
   }
 
   @Test

@@ -144,8 +144,7 @@ final class Reconcile extends Session {
               if (lacking.isEmpty()) {
                 offer();
               } else {
-                self.oldCopies.learn(lacking.get());
-                self.oldCopies.report();
+                self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog
                 listener.lost(OldCopyGuard.REASON);
               }
             });
