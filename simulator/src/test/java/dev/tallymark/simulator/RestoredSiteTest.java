@@ -58,14 +58,17 @@ class RestoredSiteTest {
 
   @Test
   void aPartnerThatHasCopiedTheBackupDoesNotVouchForIt() {
+    FakeDisk.Copy evenOlder = fleet.member("d000-a").disk().copy();
     FakeDisk.Copy backup = backUp();
     fleet.close(2 * HOUR, "d000");
     fleet.settle();
     TALLIES.forEach(tally -> fleet.tally(tally).pause());
-    restore(backup, "d000-b");
+    fleet.member("d000-a").restore(evenOlder);
+    fleet.member("d000-b").restore(asRestored(backup));
+    site("d000").forEach(member -> fleet.member(member).start());
     fleet.settle();
-    fleet.member("d000-b").wipe();
-    fleet.member("d000-b").start();
+    fleet.member("d000-a").crash();
+    fleet.member("d000-a").start();
 
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
   }

@@ -176,8 +176,8 @@ class StoredPlansTest {
         .filter(item -> Space.CATALOG.has(item.getKey()))
         .forEach(item -> withDigests.put(item.getKey(), item.getValue()));
     fleet.tally("t2").restore(new FakeDisk.Copy(withDigests));
-    // So that the program gets no new plan.
-    fleet.world.network().lose(message -> message.topic() == Topic.PROGRESS);
+    // So that the program gets no new plan, and the node copies no answers.
+    fleet.world.network().lose(it -> it.topic() == Topic.PROGRESS || it.topic() == Topic.COPY);
     fleet.tally("t2").start();
     fleet.settle();
     fleet.scan("b", "d001", 6 * HOUR, "depart");
