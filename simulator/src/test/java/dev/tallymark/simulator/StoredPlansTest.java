@@ -171,6 +171,9 @@ class StoredPlansTest {
     fleet.close(5 * HOUR, "d000", "d001");
     fleet.world.run(60_000);
     assertThat(fleet.member("d000-a").node().log().start()).isPositive();
+    // Any later change of the catalog would bring the plan back.
+    fleet.propose(new Change.Retain(OptionalLong.empty(), OptionalLong.empty()));
+    fleet.settle();
     var withDigests = new TreeMap<>(fleet.tally("t2").disk().items());
     fleet.member("d000-a").disk().items().entrySet().stream()
         .filter(item -> Space.CATALOG.has(item.getKey()))
@@ -183,7 +186,7 @@ class StoredPlansTest {
     fleet.scan("b", "d001", 6 * HOUR, "depart");
 
     assertThat(answers(program)).containsExactlyInAnyOrderElementsOf(ANSWERS);
-    assertThat(savedAt("t2").planBytes()).isEqualTo(Long.BYTES);
+    assertThat(programIn(fleet.catalogOf("t2").current()).planBytes()).isEqualTo(Long.BYTES);
   }
 
   @Test
