@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class DepotNode implements Depot {
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
     LogEndReplies.serve(host, catalog, committed);
+    RevisionReport.serve(host, catalog, () -> false, (_, _) -> {});
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }

@@ -36,6 +36,7 @@ public final class Member {
   private final Peers peers;
   private final Silence outOfStep;
   private final Orientation orientation;
+  private final LostPairChanges lostChanges;
   private final Failover failover;
   private final Mending mending;
   private final Listener listener;
@@ -52,8 +53,9 @@ public final class Member {
     peers.follow(site, self.pair());
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
-    failover = new Failover(self, peers, outOfStep, steps);
     mending = new Mending(self, peers, () -> enter(null));
+    lostChanges = new LostPairChanges(self, peers);
+    failover = new Failover(self, peers, outOfStep, lostChanges, steps);
   }
 
   public void start() {
@@ -201,6 +203,7 @@ public final class Member {
       session.receive(message);
       if (streaming()) {
         outOfStep.broken();
+        lostChanges.ruleOut();
         if (!wasInStep) {
           listener.changed();
         }
@@ -324,6 +327,7 @@ public final class Member {
     }
     if (session instanceof Lead lead) {
       lead.heartbeat();
+      lostChanges.mendCatalog();
       self.oldCopies.clear();
     }
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {

@@ -11,11 +11,13 @@ import dev.tallymark.node.fleet.OldTables;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
+import dev.tallymark.tally.question.DepotLogs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,19 +45,22 @@ public final class Replacements {
 
   /**
    * @param hasCaughtUp whether this node has caught up with a lane since it started
-   * @param hasLostNothing whether a program, by its origin, has come as far here as it had before
-   *     that
+   * @param unknownHighWater how far subscribers of a program may have come, beyond what its log
+   *     here shows, if that is known
    */
   public Replacements(
       Host host,
       Genesis genesis,
       Catalog catalog,
       Answers answers,
+      Witnesses witnesses,
+      Consumer<Consumer<DepotLogs>> depots,
       Predicate<Lane> hasCaughtUp,
-      LongPredicate hasLostNothing) {
+      Function<Deployment, OptionalLong> unknownHighWater) {
     this.catalog = catalog;
-    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, hasLostNothing);
-    context = new Cutover.Context(host, genesis, answers, poll, new Workers(host));
+    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
+    context =
+        new Cutover.Context(host, genesis, answers, poll, witnesses, depots, new Workers(host));
     poll.follow(catalog.current());
     host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
   }
@@ -161,9 +166,8 @@ public final class Replacements {
     }
     context
         .poll()
-        .ask(
+        .askProgress(
             runs.stream().map(Deployment::origin).toList(),
-            Optional.empty(),
             POLL_MILLIS,
             replies -> {
               List<Long> ids =
