@@ -1,8 +1,8 @@
 package dev.tallymark.fakes;
 
-import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Scratch;
 import java.util.ArrayDeque;

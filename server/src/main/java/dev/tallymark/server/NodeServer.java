@@ -1,7 +1,5 @@
 package dev.tallymark.server;
 
-import dev.tallymark.server.wire.Moves;
-import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
@@ -14,6 +12,7 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
@@ -26,6 +25,7 @@ import dev.tallymark.server.http.Routes;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Credentials;
 import dev.tallymark.server.wire.Loop;
+import dev.tallymark.server.wire.Moves;
 import dev.tallymark.server.wire.Switchboard;
 import dev.tallymark.server.wire.Tls;
 import dev.tallymark.server.wire.Transport;

@@ -4,7 +4,6 @@ import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import java.nio.file.Files;
@@ -23,9 +22,7 @@ record UpgradeCheck(FleetDir dir, Genesis genesis) {
       return Optional.empty();
     }
     Fleet fleet = Catalogs.savedOn(oldStore, genesis);
-    List<String> losing =
-        new Version1Programs(fleet)
-            .losingTheirState();
+    List<String> losing = new Version1Programs(fleet).losingTheirState();
     if (losing.isEmpty()) {
       return Optional.empty();
     }

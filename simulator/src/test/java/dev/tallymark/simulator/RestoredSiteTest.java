@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.engine.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -1,7 +1,5 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.tally.Tally;
-import java.util.Optional;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +13,13 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-
 import dev.tallymark.seal.In;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -137,8 +136,7 @@ class UnreadableCheckpointsTest {
   private List<String> losingTheirState(String node) {
     Disk disk = machine(node).disk().durableView();
     Genesis genesis = fleet.genesis();
-    return new Version1Programs(Catalogs.savedOn(disk, genesis))
-        .losingTheirState();
+    return new Version1Programs(Catalogs.savedOn(disk, genesis)).losingTheirState();
   }
 
   private void upgradeFrom(String file) throws IOException {

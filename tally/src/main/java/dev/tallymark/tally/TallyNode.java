@@ -35,7 +35,6 @@ import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Twin;
-
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -103,7 +102,7 @@ public final class TallyNode implements Tally {
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
-    
+
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -307,8 +306,6 @@ public final class TallyNode implements Tally {
   private boolean hasCaughtUp(Lane lane) {
     return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
   }
-
-  
 
   /**
    * Without a quorum its own copy will do, unless that is empty, as after the loss of its disk. But

@@ -1,11 +1,10 @@
 package dev.tallymark.cli.fleet;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import dev.tallymark.depot.pair.SiteBackup;
-import java.nio.channels.FileChannel;
-import java.util.Optional;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.tallymark.client.Trust;
+import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
@@ -23,9 +22,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -1,6 +1,5 @@
 package dev.tallymark.cli.fleet;
 
-import java.nio.file.StandardCopyOption;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

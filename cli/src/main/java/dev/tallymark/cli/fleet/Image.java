@@ -12,7 +12,6 @@ import java.io.InputStream;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -199,8 +198,6 @@ record Image(Path directory) {
     Folders.delete(draft);
     return Files.createDirectories(draft);
   }
-
-  
 
   // Others' jars have their version in their name.
   private static String version(List<Path> jars) throws IOException {

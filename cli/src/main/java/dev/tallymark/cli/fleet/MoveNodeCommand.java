@@ -1,12 +1,12 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.MovedNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import picocli.CommandLine.Command;

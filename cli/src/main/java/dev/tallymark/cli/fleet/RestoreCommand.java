@@ -1,13 +1,13 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.server.host.RocksSettings;
-import dev.tallymark.server.host.RocksPlace;
-import dev.tallymark.node.Disk;
 import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.node.Disk;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Presence;
+import dev.tallymark.server.host.RocksPlace;
+import dev.tallymark.server.host.RocksSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

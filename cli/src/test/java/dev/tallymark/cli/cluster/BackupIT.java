@@ -1,7 +1,5 @@
 package dev.tallymark.cli.cluster;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static dev.tallymark.cli.cluster.Shell.succeed;
@@ -11,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -31,7 +31,12 @@ final class Follow extends Session {
     this.onAdopted = onAdopted;
     state =
         new Message.State(
-            invitation, name, self.standing().term(), self.claim(), self.oldCopies.lacking(), self.isRestored());
+            invitation,
+            name,
+            self.standing().term(),
+            self.claim(),
+            self.oldCopies.lacking(),
+            self.isRestored());
   }
 
   Message.Invitation invitation() {

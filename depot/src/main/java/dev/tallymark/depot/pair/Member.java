@@ -1,13 +1,13 @@
 package dev.tallymark.depot.pair;
 
-import dev.tallymark.seal.flow.Reply;
-import dev.tallymark.node.link.Route;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.flow.Reply;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

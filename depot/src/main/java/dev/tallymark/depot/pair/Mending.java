@@ -159,7 +159,9 @@ final class Mending {
         .filter(standing -> standing.synced() > 0)
         .flatMap(
             standing ->
-                remnants().endIn(store).map(end -> new Claim(logName(), true, standing.synced(), end)));
+                remnants()
+                    .endIn(store)
+                    .map(end -> new Claim(logName(), true, standing.synced(), end)));
   }
 
   private void want(String node, boolean entries) {
@@ -178,8 +180,7 @@ final class Mending {
   }
 
   private boolean hasWholeLog() {
-    return self.standing().synced() > 0
-        && self.claim().given(self.site().log()).registered();
+    return self.standing().synced() > 0 && self.claim().given(self.site().log()).registered();
   }
 
   private long logName() {

@@ -42,7 +42,13 @@ sealed interface Message {
    * @param restored its log may be an old copy, which the tally nodes have yet to confirm
    */
   record State(
-      Invitation invitation, long session, long term, Claim claim, Optional<LogPoint> lacking, boolean restored) implements Message {}
+      Invitation invitation,
+      long session,
+      long term,
+      Claim claim,
+      Optional<LogPoint> lacking,
+      boolean restored)
+      implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */
   record Gone(long session) implements Message {}

@@ -1,11 +1,11 @@
 package dev.tallymark.depot.pair;
 
-import java.util.Optional;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.seal.Invariant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.tallymark.depot.pair;
 
-import dev.tallymark.node.Space;
-import dev.tallymark.node.Batch;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
@@ -100,7 +100,8 @@ final class Self {
   void markRestored(boolean next) {
     if (next != restored) {
       restored = next;
-      host.disk().write(next ? new Batch().put(RESTORED, new byte[0]) : new Batch().delete(RESTORED));
+      host.disk()
+          .write(next ? new Batch().put(RESTORED, new byte[0]) : new Batch().delete(RESTORED));
     }
   }
 

@@ -1,13 +1,13 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.Entry;
-import java.util.List;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.Optional;
 
 /** The binary form of a {@link Message}. */
@@ -88,7 +88,13 @@ final class Wire {
               Point.read(in));
       case 1 -> new Message.Hello(invitation(in), Pair.read(in), point(in));
       case 2 ->
-          new Message.State(invitation(in), in.fixed(), in.natural(), Claim.read(in), point(in), in.hasMore() && in.flag());
+          new Message.State(
+              invitation(in),
+              in.fixed(),
+              in.natural(),
+              Claim.read(in),
+              point(in),
+              in.hasMore() && in.flag());
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
       case 5 -> new Message.Answer(in.fixed(), in.rest());

@@ -18,8 +18,8 @@ import java.util.zip.CRC32C;
 
 /**
  * The writes that a store's write-ahead logs still have. RocksDB gives up at a bad record, or at
- * best skips the rest of its block. This goes on with the next record that passes its checksum.
- * The format is at https://github.com/facebook/rocksdb/wiki/Write-Ahead-Log-File-Format.
+ * best skips the rest of its block. This goes on with the next record that passes its checksum. The
+ * format is at https://github.com/facebook/rocksdb/wiki/Write-Ahead-Log-File-Format.
  */
 final class LoggedWrites {
   private static final int BLOCK_BYTES = 32 << 10;

@@ -54,7 +54,7 @@ final class RecordHeaders {
     try (Stream<Path> files = Files.list(store)) {
       for (Path file : files.toList()) {
         String name = String.valueOf(file.getFileName());
-        
+
         OptionalLong end = name.endsWith(".log") ? firstRecycled(file) : OptionalLong.empty();
         if (end.isPresent()) {
           keepUncut(store, name);

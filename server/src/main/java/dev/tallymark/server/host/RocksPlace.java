@@ -1,8 +1,8 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.Batch;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Scratch;

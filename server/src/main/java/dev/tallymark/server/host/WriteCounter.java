@@ -1,8 +1,8 @@
 package dev.tallymark.server.host;
 
-import java.util.Arrays;
 import dev.tallymark.node.Disk;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

@@ -1,11 +1,11 @@
 package dev.tallymark.server.wire;
 
-import dev.tallymark.seal.Out;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Format;
 import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import dev.tallymark.server.Halt;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
@@ -202,7 +202,8 @@ public final class Connection {
     if (board.moves().isSuperseded(peer, peerMovedAt)) {
       state = State.REFUSING;
       long latest = board.moves().latestOf(peer);
-      gather(new Out().raw(proofOfRefusal(dialed, hello, theirHello, latest)).fixed(latest).toBytes());
+      gather(
+          new Out().raw(proofOfRefusal(dialed, hello, theirHello, latest)).fixed(latest).toBytes());
       return;
     }
     if (isRevoked()) {

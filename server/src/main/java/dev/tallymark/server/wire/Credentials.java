@@ -54,7 +54,8 @@ public final class Credentials {
   byte[] hello(long movedAt) {
     byte[] challenge = new byte[CHALLENGE_BYTES];
     random.nextBytes(challenge);
-    Out hello = new Out().text(name).natural(format.version()).natural(format.oldest()).raw(challenge);
+    Out hello =
+        new Out().text(name).natural(format.version()).natural(format.oldest()).raw(challenge);
     return (movedAt == Moves.NEVER ? hello : hello.natural(movedAt)).toBytes();
   }
 
