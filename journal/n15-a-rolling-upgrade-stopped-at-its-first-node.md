@@ -4,8 +4,9 @@
 
 **Cause.** The documents gave one way to upgrade, whatever the versions of the wire format. An answer named the send of the plan that it came from, so a node without that plan could not file it, and held up all that followed.
 
-**Fix.** `up` refuses to install a build beside running nodes that it cannot talk to, and says to stop every node. The documents say so too. A twin now names an answer's output, which any node knows from the source.
+**Fix.** `up` refuses to install a build beside running nodes that it cannot talk to, and says to stop every node. The documents say so too. A node that cannot run a plan asks the others which output each send belongs to (`BorrowedOutputs`).
+We first had twins name the output in each answer, but an older node would have halted on that.
 
 **Test.** `RunningBuildTest`, and `StoredPlansTest.aNodeThatCannotRunAPlanStillTakesEveryAnswerOfItsLane`.
 
-**Cost.** An upgrade across versions of the wire format still stops the whole fleet: this build does not speak version 1. Answers have a new form in outboxes and on the wire, one byte longer. The old form is still read, and still needs its plan.
+**Cost.** An upgrade across versions of the wire format still stops the whole fleet: this build does not speak version 1. There is one new topic between tally nodes, which an older build ignores. So the lane still waits while only such builds can run the plan.

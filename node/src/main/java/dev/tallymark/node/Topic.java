@@ -43,5 +43,7 @@ public enum Topic {
   /** Between tally nodes: whether a question is complete, and that its node lives. */
   QUESTION,
   /** From a tally node to any other node, and back: which replacements that one has heard of. */
-  REVISIONS
+  REVISIONS,
+  /** Between tally nodes: the outputs of a plan that one of them cannot run. */
+  OUTPUTS
 }

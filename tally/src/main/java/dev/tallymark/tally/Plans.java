@@ -44,6 +44,7 @@ final class Plans {
   private final List<Clock> helpers = new ArrayList<>();
   private final AtomicInteger helping = new AtomicInteger();
   private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
+  private final BorrowedOutputs borrowed;
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
   /** {@code replacing} is given new plans, by id, for all programs whose stored ones cannot run. */
@@ -51,6 +52,7 @@ final class Plans {
     this.replacing = replacing;
     this.host = host;
     this.genesis = genesis;
+    borrowed = new BorrowedOutputs(host, plans);
     node = host.clock();
     compiler = host.threads().start("plans").clock();
   }
@@ -130,10 +132,14 @@ final class Plans {
           .flatMap(Planned.Unusable::replacement)
           .ifPresent(plan -> replacements.put(program.id(), plan));
     }
+    boolean someAreUnusable = fleet.runs().anyMatch(run -> !of(run).knowsOutputs());
     node.after(
         0,
         () -> {
           compiled.accept(fleet);
+          if (someAreUnusable) {
+            borrowed.ask(fleet.tallies());
+          }
           replacing.accept(replacements);
         });
   }

@@ -33,8 +33,9 @@ public record Planned(
    * Why a node cannot run the stored plan.
    *
    * @param replacement this node's own plan, unless its compiler refuses the program
+   * @param outputsBySend of the stored plan, once a node that can run it has told them
    */
-  public record Unusable(String reason, Optional<CompiledProgram> replacement) {
+  public record Unusable(String reason, Optional<CompiledProgram> replacement, Optional<List<List<Integer>>> outputsBySend) {
     public static final String OTHER_VERSION =
         "another version of Tallymark planned it, so it must start again";
     static final String REFUSED = "this version of Tallymark refuses it";
@@ -95,6 +96,44 @@ public record Planned(
 
   public Send send(int stage, int send) {
     return plan.stages().get(stage).sends().get(send);
+  }
+
+  /** For each stage and each of its sends, the number of its output, or -1 if it is no answer. */
+  public List<List<Integer>> outputsBySend() {
+    return plan.stages().stream()
+        .map(
+            stage ->
+                stage.sends().stream()
+                    .map(send -> send instanceof Send.Answer answer ? answer.output() : -1)
+                    .toList())
+        .toList();
+  }
+
+  /** Whether {@link #outputOf} may be asked. */
+  public boolean knowsOutputs() {
+    return unusable.isEmpty() || unusable.get().outputsBySend.isPresent();
+  }
+
+  /** The number of the output that an answer belongs to. */
+  public int outputOf(int stage, int send) {
+    return unusable.isEmpty()
+        ? ((Send.Answer) send(stage, send)).output()
+        : unusable.get().outputsBySend.orElseThrow().get(stage).get(send);
+  }
+
+  /** The same with another node's {@link #outputsBySend}, if it needs them and has such outputs. */
+  public Planned knowing(List<List<Integer>> outputs) {
+    if (knowsOutputs()
+        || outputs.stream().flatMap(List::stream).anyMatch(one -> one >= plan.outputs().size())) {
+      return this;
+    }
+    return new Planned(
+        program,
+        plan,
+        genesis,
+        onEveryShard,
+        outline,
+        unusable.map(it -> new Unusable(it.reason, it.replacement, Optional.of(outputs))));
   }
 
   /** The numbers of the streams that it reads. */

@@ -39,6 +39,10 @@ public final class StoredPlan {
     return of(encoded, 0);
   }
 
+  public long digest() {
+    return digest;
+  }
+
   /** The revision that it was made for, and must be decoded with. */
   public int schemaRevision() {
     return schemaRevision;

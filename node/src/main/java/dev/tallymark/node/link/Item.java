@@ -16,20 +16,7 @@ public sealed interface Item {
   int ROWS = 16_383;
 
   /** A tuple, named by the send of the program's plan that it left through. */
-  record Derived(long program, int stage, int send, Tuple tuple) implements Item {
-    /** In the place of a stage: this is an answer, and {@code send} is the number of its output. */
-    private static final int ANSWER = ROWS - 4;
-
-    /** An answer that any node can file, whether or not it can read the plan that made it. */
-    public Derived asAnswerOf(int output) {
-      return new Derived(program, ANSWER, output, tuple);
-    }
-
-    /** False for the answers that an earlier build left in an outbox. */
-    public boolean namesItsOutput() {
-      return stage == ANSWER;
-    }
-  }
+  record Derived(long program, int stage, int send, Tuple tuple) implements Item {}
 
   /**
    * Tuples of an extract, from a depot, for every program of the flow's order that has it. Each is

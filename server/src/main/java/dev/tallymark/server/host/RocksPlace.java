@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's data directory: {@code store}, and beside it any that were found damaged.
  *
- * @param objection says why a store of an older version must stay as it is, if it must
+ * @param objection says why a store of version 1 must stay as it is, if it must
  */
 public record RocksPlace(
     Path data, RocksSettings settings, Function<Disk, Optional<String>> objection)

@@ -122,6 +122,17 @@ class RocksStoreTest {
     objecting.open().close();
   }
 
+  @Test
+  void aStoreOfVersionTwoLosesNothingAndIsUpgradedUnasked() {
+    try (Store store = place().open()) {
+      store.write(new Batch().put(RocksStore.FORMAT, bytes(2)));
+    }
+    try (Store store =
+        new RocksPlace(data.resolve("not/yet"), RocksSettings.DEPOT, _ -> Optional.of("no")).open()) {
+      assertThat(store.get(RocksStore.FORMAT)).containsExactly(3);
+    }
+  }
+
   /** An older build opens the store like this, before it reads the format and refuses it. */
   @Test
   void nothingIsLostWhenRocksDbOpensTheStoreWithoutOurOptions() throws RocksDBException {

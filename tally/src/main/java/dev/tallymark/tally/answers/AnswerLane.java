@@ -454,10 +454,9 @@ public final class AnswerLane {
       if (!answers.isEmpty() && (answers.lastKey() > fleet.version() || !holding.makeRoom())) {
         return false;
       }
-      // They wait until the program has a plan that this node can run too, and is evaluated afresh.
-      if (answers.values().stream()
-          .flatMap(List::stream)
-          .anyMatch(one -> counted(one.program()) instanceof ProgramRun run && !run.canAdd(one))) {
+      // They wait until another node has said which outputs the plan's sends belong to.
+      if (answers.keySet().stream()
+          .anyMatch(id -> counted(id) instanceof ProgramRun run && !run.canAdd())) {
         return false;
       }
       if (!closes.edits().isEmpty()) {

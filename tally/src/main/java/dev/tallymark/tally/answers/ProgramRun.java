@@ -130,11 +130,9 @@ final class ProgramRun {
     return !previous && log.suspended().isEmpty();
   }
 
-  /** If an answer does not say which output it belongs to, only the plan that made it can. */
-  boolean canAdd(Item.Derived answer) {
-    return answer.namesItsOutput()
-        ? answer.send() < planned().plan().outputs().size()
-        : planned().unusable().isEmpty();
+  /** Only the plan that made an answer says which output it belongs to. */
+  boolean canAdd() {
+    return planned().knowsOutputs();
   }
 
   /** Both twins send each answer, and a restarted one sends some again. */
@@ -160,10 +158,7 @@ final class ProgramRun {
       if (!tenure.includes(answer.tuple().stamp())) {
         continue;
       }
-      int output =
-          answer.namesItsOutput()
-              ? answer.send()
-              : ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
+      int output = planned().outputOf(answer.stage(), answer.send());
       if (log.add(output, answer.tuple(), tenure.version())) {
         checkIsAboveProgress(answer.tuple());
         added = true;

@@ -436,11 +436,11 @@ public final class Twin {
   }
 
   private void send(Planned planned, Item.Derived item) {
-    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer answer)) {
+    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, item);
     } else if (!isBeforeStart(planned, item.tuple())
         && planned.program().tenure().includes(item.tuple().stamp())) {
-      notary.add(item.asAnswerOf(answer.output()));
+      notary.add(item);
     }
   }
 
