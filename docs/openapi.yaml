@@ -762,10 +762,10 @@ paths:
       operationId: capDisclosures
       tags: [fleet]
       summary: 'Set, change or remove one cap'
-      description: Takes the admin's token. With neither `program` nor `author`, it caps all programs together.
+      description: Takes the admin's token. With neither `program` nor `author`, it caps all programs together. With `guesses` in place of `values`, it sets an author's limit of guesses.
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [values], properties: {program: {type: string}, author: {type: string}, values: {type: [integer, 'null'], minimum: 0}}}}}
+        content: {application/json: {schema: {type: object, properties: {program: {type: string}, author: {type: string}, values: {type: [integer, 'null'], minimum: 0}, guesses: {type: [integer, 'null'], minimum: 0}}}}}
       responses:
         '200':
           description: 'As they now are.'
@@ -1206,6 +1206,9 @@ components:
         caps:
           type: array
           items: {type: object, required: [values, drawn], properties: {program: {type: string}, author: {type: string}, values: {type: integer}, drawn: {type: integer}}}
+        guesses:
+          type: array
+          items: {type: object, required: [author, guesses, made], properties: {author: {type: string}, guesses: {type: integer}, made: {type: integer}}}
     Retention:
       description: 'Null is for ever.'
       type: object

@@ -113,6 +113,8 @@ final class Forms {
       case Change.CapDisclosures c -> writeOptional(c.values(), out.octet(81).text(c.scope()));
       case Change.DrawDisclosures c ->
           out.octet(82).text(c.scope()).natural(c.cap()).signed(c.values()).fixed(c.nonce());
+      case Change.ChargeGuesses c ->
+          out.octet(83).text(c.author()).list(c.guesses(), (guess, o) -> o.fixed(guess));
       case Change.AddTally c -> out.octet(40).text(c.node());
       case Change.RemoveTally c -> out.octet(91).text(c.node());
       case Change.AddSpare c -> out.octet(92).text(c.depot()).text(c.node());
@@ -202,6 +204,7 @@ final class Forms {
       case 80 -> new Change.RecordBlindingKey(in.fixed());
       case 81 -> new Change.CapDisclosures(in.text(), readOptional(in));
       case 82 -> new Change.DrawDisclosures(in.text(), in.natural(), in.signed(), in.fixed());
+      case 83 -> new Change.ChargeGuesses(in.text(), in.list(In::fixed));
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

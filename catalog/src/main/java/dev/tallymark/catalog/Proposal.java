@@ -25,6 +25,7 @@ record Proposal(long id, long basis, Change change) {
       case Change.RemoveProgram _,
           Change.RecordBlindingKey _,
           Change.DrawDisclosures _,
+          Change.ChargeGuesses _,
           Change.RevokeToken _,
           Change.Expire _,
           Change.ExtendSchema _,

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -273,14 +274,29 @@ public final class CompilingExaminer implements Examiner {
         .then(
             both ->
                 CompiledProgram.of(source, both.plan(), both.lookBack())
-                    .then(compiled -> accept(both, compiled, localWork, startup)));
+                    .then(
+                        compiled ->
+                            accept(
+                                both,
+                                compiled,
+                                localWork,
+                                Guesses.of(checked.orElseThrow()),
+                                startup)));
   }
 
   private static Result<Accepted> accept(
-      Compiler.Explained both, CompiledProgram compiled, LocalWork localWork, StartupCost startup) {
+      Compiler.Explained both,
+      CompiledProgram compiled,
+      LocalWork localWork,
+      Guesses guesses,
+      StartupCost startup) {
     var accepted =
         new Accepted(
-            (ObjectNode) Json.tree(both.explanation()), compiled, localWork, Estimate.NOTHING);
+            (ObjectNode) Json.tree(both.explanation()),
+            compiled,
+            localWork,
+            Estimate.NOTHING,
+            guesses);
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 

@@ -32,7 +32,8 @@ final class Inquiries {
     WAITING,
     METERS,
     CLOSES,
-    PREVIEW
+    PREVIEW,
+    STOP
   }
 
   private record Inquiry(
@@ -78,6 +79,27 @@ final class Inquiries {
         replies ->
             done.accept(
                 replies.flatMap(all -> all.stream().map(Meters::read).reduce(Meters::plus))));
+  }
+
+  /**
+   * Has every twin suspend the run. A message may be lost, so the caller repeats this if need be.
+   */
+  void stop(Deployment run, String reason) {
+    List<List<String>> shards = catalog.current().shards();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      byte[] order = question(0, shard, Kind.STOP, run.priority(), run.id()).text(reason).toBytes();
+      shards.get(shard).forEach(node -> host.network().send(node, Topic.WAITING, order));
+    }
+  }
+
+  private static Out question(long name, int shard, Kind kind, Lane lane, long program) {
+    return new Out()
+        .fixed(name)
+        .natural(shard)
+        .flag(true)
+        .octet(kind.ordinal())
+        .octet(lane.ordinal())
+        .natural(program);
   }
 
   /** The twins' newest closes then come as evidence, among the answers. */
@@ -127,13 +149,7 @@ final class Inquiries {
     List<List<String>> shards = catalog.current().shards();
     for (int shard = 0; shard < shards.size(); shard++) {
       byte[] question =
-          new Out()
-              .fixed(name)
-              .natural(shard)
-              .flag(true)
-              .octet(inquiry.kind.ordinal())
-              .octet(inquiry.lane.ordinal())
-              .natural(inquiry.program)
+          question(name, shard, inquiry.kind, inquiry.lane, inquiry.program)
               .raw(inquiry.details.apply(shard))
               .toBytes();
       if (!inquiry.byShard.containsKey(shard)) {
@@ -174,6 +190,10 @@ final class Inquiries {
       case PREVIEW -> twin.preview(program, Preview.Question.read(details)).map(Preview::encode);
       case WAITING -> twin.waiting(program).map(Inquiries::encode);
       case METERS -> twin.readings().meters(program).map(Meters::encode);
+      case STOP -> {
+        twin.suspend(program, details.text());
+        yield Optional.empty();
+      }
       case CLOSES -> {
         twin.showCloses();
         yield Optional.of(new byte[0]);

@@ -106,7 +106,14 @@ public final class TallyNode implements Tally {
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
-    answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
+    answers =
+        new Answers(
+            host,
+            genesis,
+            catalog.current(),
+            this::planOf,
+            this::suspendHere,
+            this::stopEverywhere);
     restoreProgressOfVersion1(genesis);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
@@ -368,6 +375,10 @@ public final class TallyNode implements Tally {
 
   private void replacePlans(Map<Long, CompiledProgram> newPlans) {
     replanner.follow(newPlans);
+  }
+
+  private void stopEverywhere(Deployment run, String reason) {
+    inquiries.stop(run, reason);
   }
 
   private void suspendHere(Suspended one) {

@@ -69,6 +69,11 @@ public final class PrivateGuesses {
     return counts;
   }
 
+  /** The constants for each private column. */
+  SortedMap<String, Set<Term>> byColumn() {
+    return byColumn;
+  }
+
   Optional<Diagnostic> refusal() {
     return refusal;
   }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -26,6 +27,14 @@ final class CapAllowances {
     void propose(Change change, Consumer<Catalog.Outcome> done);
   }
 
+  /**
+   * Whose caps a request draws on, besides the fleet's.
+   *
+   * @param program empty if somebody asks about a program, which is not that program's doing
+   * @param yields whether it must leave the last part of the fleet's cap to the critical lane
+   */
+  record Payer(Optional<String> program, String author, boolean yields) {}
+
   sealed interface Verdict {}
 
   record Allowed() implements Verdict {}
@@ -37,6 +46,9 @@ final class CapAllowances {
 
   /** A node draws ahead as much as it has used, but at most this fraction of what is left. */
   private static final int SHARES = 16;
+
+  /** One part in so many of the fleet's cap is kept for critical programs, if there are any. */
+  private static final int CRITICAL_PART = 4;
 
   private static final class Allowance {
     long left;
@@ -69,9 +81,16 @@ final class CapAllowances {
   }
 
   /** Draws what is lacking, unless some cap cannot give it. */
-  Verdict check(Account account, long values) {
-    List<String> lacking =
-        scopesOf(account).stream().filter(scope -> held(scope) < values).toList();
+  Verdict check(Payer payer, long values) {
+    if (payer.yields()
+        && values > 0
+        && caps.get(DisclosureCap.FLEET) instanceof DisclosureCap all
+        && held(DisclosureCap.FLEET) + all.left() - values < all.limit() / CRITICAL_PART) {
+      return new Exceeded(
+          "it must disclose %d more blinded values, and what is left of the cap of %d on the fleet is kept for critical programs. The operator can raise the cap"
+              .formatted(values, all.limit()));
+    }
+    List<String> lacking = scopesOf(payer).stream().filter(scope -> held(scope) < values).toList();
     for (String scope : lacking) {
       DisclosureCap cap = capOf(scope);
       if (!allowanceOf(scope).drawing && held(scope) + cap.left() < values) {
@@ -86,8 +105,8 @@ final class CapAllowances {
   }
 
   /** Only values that have just been {@link Allowed}. */
-  void use(Account account, long values) {
-    for (String scope : scopesOf(account)) {
+  void use(Payer payer, long values) {
+    for (String scope : scopesOf(payer)) {
       allowanceOf(scope).left -= values;
       allowanceOf(scope).used += values;
     }
@@ -117,13 +136,12 @@ final class CapAllowances {
         });
   }
 
-  private List<String> scopesOf(Account account) {
+  private List<String> scopesOf(Payer payer) {
     return caps.isEmpty()
         ? List.of()
-        : Stream.of(
-                DisclosureCap.ofProgram(account.program()),
-                DisclosureCap.ofAuthor(account.author()),
-                DisclosureCap.FLEET)
+        : Stream.concat(
+                payer.program().map(DisclosureCap::ofProgram).stream(),
+                Stream.of(DisclosureCap.ofAuthor(payer.author()), DisclosureCap.FLEET))
             .filter(caps::containsKey)
             .toList();
   }

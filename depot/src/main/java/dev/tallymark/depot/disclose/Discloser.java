@@ -6,7 +6,10 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.LaneShard;
@@ -47,6 +50,10 @@ final class Discloser {
 
   private final Map<Asker, List<DisclosureReplies.Reply>> unsent = new LinkedHashMap<>();
   private Fleet fleet;
+
+  /** It is worked out only while the fleet has a cap. */
+  private boolean hasCriticalPrograms;
+
   private int pendingTokens;
 
   Discloser(
@@ -58,6 +65,7 @@ final class Discloser {
     this.host = host;
     this.cipher = cipher;
     this.fleet = fleet;
+    hasCriticalPrograms = hasCriticalPrograms(fleet);
     this.ledger = ledger;
     allowances = new CapAllowances(host, catalog, this::retry);
     allowances.follow(fleet.blinding());
@@ -65,6 +73,7 @@ final class Discloser {
 
   void follow(Fleet newer) {
     fleet = newer;
+    hasCriticalPrograms = hasCriticalPrograms(fleet);
     allowances.follow(fleet.blinding());
     retry();
   }
@@ -118,20 +127,41 @@ final class Discloser {
       ledger.reserve(account, values);
       return false;
     }
-    switch (allowances.check(account, values)) {
+    CapAllowances.Payer payer = payerOf(asker, program, account);
+    switch (allowances.check(payer, values)) {
       case CapAllowances.Exceeded(String reason) ->
           reply(asker, new DisclosureReplies.Refusal(request.id(), reason));
       case CapAllowances.Drawing _ -> {
         reply(asker, new DisclosureReplies.Deferral(request.id()));
         return false;
       }
-      case CapAllowances.Allowed _ -> disclose(asker, request, account, values);
+      case CapAllowances.Allowed _ -> disclose(asker, request, account, payer, values);
     }
     return true;
   }
 
+  /** A tally node's own thread asks for held rows, and a probe of `why` is a question. */
+  private CapAllowances.Payer payerOf(Asker asker, Deployment program, Account account) {
+    boolean isAbout =
+        asker.part.isAnswers()
+            || (QuestionName.isQuestion(program.name())
+                && !account.program().equals(QuestionName.ASK));
+    boolean yields = (isAbout || program.priority() != Lane.CRITICAL) && hasCriticalPrograms;
+    return new CapAllowances.Payer(
+        isAbout ? Optional.empty() : Optional.of(account.program()), account.author(), yields);
+  }
+
+  private static boolean hasCriticalPrograms(Fleet fleet) {
+    return fleet.blinding().caps().containsKey(DisclosureCap.FLEET)
+        && fleet.programs().values().stream().anyMatch(one -> one.priority() == Lane.CRITICAL);
+  }
+
   private void disclose(
-      Asker asker, DisclosureRequests.Request request, Account account, long values) {
+      Asker asker,
+      DisclosureRequests.Request request,
+      Account account,
+      CapAllowances.Payer payer,
+      long values) {
     List<byte[]> revealed =
         request.tokens().stream()
             .flatMap(token -> cipher.orElseThrow().revealBytes(token).stream())
@@ -140,7 +170,7 @@ final class Discloser {
       LOG.error("{} asked for tokens that this fleet's key did not make", asker.node);
       return;
     }
-    allowances.use(account, values);
+    allowances.use(payer, values);
     ledger.count(account, values);
     recent.add(account, request.tokens());
     reply(asker, new DisclosureReplies.Values(request.id(), revealed));

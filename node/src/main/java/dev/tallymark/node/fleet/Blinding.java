@@ -3,10 +3,12 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,12 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
 
   private static final int MAX_CAPS = 10_000;
 
+  /** How many different guesses a person may make, unless the admin has set another limit. */
+  public static final long USUAL_GUESSES = 1_000;
+
+  /** Of all people together. Every node holds them, and the whole catalog must fit a message. */
+  private static final long MAX_GUESSES = 256 << 10;
+
   public static Blinding of(OptionalLong fingerprint) {
     return new Blinding(fingerprint, Collections.emptySortedMap());
   }
@@ -34,6 +42,40 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
   /** Whether a depot with the key of that fingerprint, or with none, may blind and disclose. */
   public boolean accepts(OptionalLong held) {
     return held.isPresent() && (fingerprint.isEmpty() || fingerprint.equals(held));
+  }
+
+  /** Whether a cap bounds what this person's program may have disclosed. */
+  public boolean isCapped(String author, String program) {
+    return caps.containsKey(DisclosureCap.ofAuthor(author))
+        || caps.containsKey(DisclosureCap.ofProgram(program))
+        || caps.containsKey(DisclosureCap.FLEET);
+  }
+
+  /** Those of the guesses that the person has not made before. */
+  public List<Long> newGuesses(String author, List<Long> guesses) {
+    var fresh = new LinkedHashSet<>(guesses);
+    if (caps.get(DisclosureCap.ofGuesses(author)) instanceof DisclosureCap held) {
+      held.lastDraws().forEach(fresh::remove);
+    }
+    return List.copyOf(fresh);
+  }
+
+  static Transition charge(Fleet fleet, Change.ChargeGuesses charge) {
+    SortedMap<String, DisclosureCap> caps = fleet.blinding().caps;
+    String scope = DisclosureCap.ofGuesses(charge.author());
+    DisclosureCap held =
+        caps.getOrDefault(
+            scope, new DisclosureCap(fleet.version() + 1, USUAL_GUESSES, 0, List.of()));
+    List<Long> fresh = fleet.blinding().newGuesses(charge.author(), charge.guesses());
+    long kept = caps.values().stream().mapToLong(cap -> cap.lastDraws().size()).sum();
+    if (fresh.isEmpty()
+        || fresh.size() > held.left()
+        || kept + fresh.size() > MAX_GUESSES
+        || (caps.size() >= MAX_CAPS && !caps.containsKey(scope))) {
+      return Transition.unchanged(fleet, fresh.isEmpty());
+    }
+    List<Long> all = Stream.concat(held.lastDraws().stream(), fresh.stream()).toList();
+    return withCap(fleet, scope, new DisclosureCap(held.id(), held.limit(), all.size(), all));
   }
 
   static Transition recordKey(Fleet fleet, long recorded) {
@@ -66,7 +108,9 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
 
   static Transition draw(Fleet fleet, Change.DrawDisclosures draw) {
     DisclosureCap held = fleet.blinding().caps.get(draw.scope());
-    if (held == null || held.id() != draw.cap()) {
+    if (held == null
+        || held.id() != draw.cap()
+        || DisclosureCap.guesserOf(draw.scope()).isPresent()) {
       return Transition.unchanged(fleet, false);
     }
     boolean repeated = held.lastDraws().contains(draw.nonce());

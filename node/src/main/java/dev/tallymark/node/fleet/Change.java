@@ -209,6 +209,12 @@ public sealed interface Change {
   /** A depot's node takes a part of the cap with that id. Refused unless so much is left. */
   record DrawDisclosures(String scope, long cap, long values, long nonce) implements Change {}
 
+  /**
+   * A person is about to run a program that has these constants among protected values. Refused if
+   * the new ones would take them over their limit.
+   */
+  record ChargeGuesses(String author, List<Long> guesses) implements Change {}
+
   /** Empty means for ever. Refused for facts unless every shard has two twins. */
   record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
 

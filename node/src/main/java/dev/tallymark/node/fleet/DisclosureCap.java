@@ -20,7 +20,20 @@ public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraw
 
   private static final String PROGRAM = "program ";
   private static final String AUTHOR = "author ";
+  private static final String GUESSES = "guesses of ";
   private static final int DRAWS_KEPT = 8;
+
+  /**
+   * The scope of the limit on one person's guesses at protected values. Each guess is a draw of
+   * one, and all of them are kept, so that none is charged twice.
+   */
+  public static String ofGuesses(String author) {
+    return GUESSES + author;
+  }
+
+  public static Optional<String> guesserOf(String scope) {
+    return nameAfter(GUESSES, scope);
+  }
 
   public static String ofProgram(String name) {
     return PROGRAM + name;

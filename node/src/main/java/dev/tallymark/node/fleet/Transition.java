@@ -59,6 +59,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.RecordBlindingKey(long fingerprint) -> Blinding.recordKey(fleet, fingerprint);
       case Change.CapDisclosures cap -> Blinding.setCap(fleet, cap);
       case Change.DrawDisclosures draw -> Blinding.draw(fleet, draw);
+      case Change.ChargeGuesses charge -> Blinding.charge(fleet, charge);
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);

@@ -25,6 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AuditLog {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
+  private static final long LEAST_OVERGROWN_BYTES = 8 << 20;
+
   private final Path file;
 
   /** Its thread exists only while there is something to sync. */
@@ -68,6 +70,12 @@ public final class AuditLog {
       LOG.error("the audit log could not be synced: {}", e.toString());
     }
     group.forEach(Runnable::run);
+  }
+
+  /** Whether it has taken a fifth of the room that it had on its disk, and should be moved away. */
+  public boolean isOvergrown() {
+    long bytes = file.toFile().length();
+    return bytes > LEAST_OVERGROWN_BYTES && bytes > file.toFile().getUsableSpace() / 4;
   }
 
   /** The file is opened each time, so it may be rotated by moving it. */

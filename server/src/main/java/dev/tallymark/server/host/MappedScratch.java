@@ -48,6 +48,7 @@ public final class MappedScratch implements Scratch, AutoCloseable {
   private long limitBytes;
   private long freeDiskBytes;
   private long lookAt = System.nanoTime();
+  private long freeLookAt = System.nanoTime();
   private boolean closed;
 
   public MappedScratch(Path directory) {
@@ -113,7 +114,11 @@ public final class MappedScratch implements Scratch, AutoCloseable {
 
   @Override
   public synchronized long freeDiskBytes() {
-    lookIfDue();
+    // Answers can take much of a small disk in a second.
+    if (System.nanoTime() - freeLookAt >= 0) {
+      freeLookAt = System.nanoTime() + LOOK_NANOS / 10;
+      freeDiskBytes = freeBytes.getAsLong();
+    }
     return freeDiskBytes;
   }
 

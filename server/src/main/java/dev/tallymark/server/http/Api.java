@@ -67,7 +67,10 @@ public final class Api {
     var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
-    routes.add("POST", CLOSE, gate.forDepot(depot, site.unlessWrittenOff(calls::close)));
+    routes.add(
+        "POST",
+        CLOSE,
+        gate.forDepot(depot, site.unlessWrittenOff(exchange -> calls.close(exchange, gate))));
     routes.add(
         "GET",
         "/v1/counts/:stream",

@@ -33,7 +33,9 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
         body ->
             propose(
                 exchange,
-                new Change.CapDisclosures(scope(body), values(body.path("values"))),
+                body.has("guesses")
+                    ? new Change.CapDisclosures(guesser(body), values(body, "guesses"))
+                    : new Change.CapDisclosures(scope(body), values(body, "values")),
                 "The fleet has as many caps as it can hold. Remove one."));
   }
 
@@ -72,12 +74,27 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
         .caps()
         .forEach(
             (scope, cap) -> {
+              if (DisclosureCap.guesserOf(scope).orElse(null) instanceof String author) {
+                json.withArrayProperty("guesses")
+                    .addObject()
+                    .put("author", author)
+                    .put("guesses", cap.limit())
+                    .put("made", cap.drawn());
+                return;
+              }
               ObjectNode one = caps.addObject();
               DisclosureCap.programOf(scope).ifPresent(name -> one.put("program", name));
               DisclosureCap.authorOf(scope).ifPresent(name -> one.put("author", name));
               one.put("values", cap.limit()).put("drawn", cap.drawn());
             });
     session.exchange().reply(200, json);
+  }
+
+  private static String guesser(JsonNode body) {
+    if (!List.of("author", "guesses").containsAll(body.propertyNames())) {
+      throw new Problem(400, "A limit on guesses has `author` and `guesses`, and nothing else.");
+    }
+    return DisclosureCap.ofGuesses(name(body, "author"));
   }
 
   private static String scope(JsonNode body) {
@@ -98,12 +115,14 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
         .orElseThrow(() -> new Problem(400, "`" + member + "` must be a name."));
   }
 
-  private static OptionalLong values(JsonNode value) {
+  private static OptionalLong values(JsonNode body, String member) {
+    JsonNode value = body.path(member);
     if (value.isNull()) {
       return OptionalLong.empty();
     }
     if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 0) {
-      throw new Problem(400, "`values` must be a whole number from 0 up, or null for no cap.");
+      throw new Problem(
+          400, "`" + member + "` must be a whole number from 0 up, or null to lift it.");
     }
     return OptionalLong.of(value.longValue());
   }

@@ -5,6 +5,9 @@ import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -199,7 +202,7 @@ final class DepotCalls {
     return new Problem(409, detail).with("late", lines).with("expired_through", through);
   }
 
-  void close(Exchange exchange) {
+  void close(Exchange exchange, Gate gate) {
     bodies.object(
         exchange,
         MAX_CLOSE_BYTES,
@@ -207,7 +210,7 @@ final class DepotCalls {
             onceKnown(
                 exchange,
                 schema -> hasAll(schema, body.path("streams")),
-                () -> close(exchange, body)));
+                () -> close(exchange, gate, body)));
   }
 
   private static boolean hasAll(Schema schema, JsonNode names) {
@@ -217,7 +220,7 @@ final class DepotCalls {
         .allMatch(name -> schema.streamNumber(name.stringValue()) >= 0);
   }
 
-  private void close(Exchange exchange, JsonNode body) {
+  private void close(Exchange exchange, Gate gate, JsonNode body) {
     // A close cannot be taken back, so a misspelt `streams` must not close them all.
     if (!List.of("through", "streams", "ahead").containsAll(body.propertyNames())) {
       throw new Problem(
@@ -232,8 +235,43 @@ final class DepotCalls {
     List<Integer> streams = streams(body.path("streams"));
     if (isAhead(exchange, body)) {
       closeAhead(exchange, through, streams);
-      return;
+    } else if (through == Time.FOR_EVER && !exchange.bearer().isAdmin()) {
+      closeForEver(exchange, gate, streams);
+    } else {
+      close(exchange, through, streams);
     }
+  }
+
+  /**
+   * A scanner may not end its depot. The depot's own token may while the depot closes only when it
+   * is told to, since whoever holds that token then says when its input has ended.
+   */
+  private void closeForEver(Exchange exchange, Gate gate, List<Integer> streams) {
+    var refusal =
+        new Problem(
+            403,
+            "A close for ever cannot be undone, and takes the admin's token. Nothing was done.");
+    boolean isScanner = !exchange.bearer().equals(Bearer.forEver(depot, new Grant.Depot(depot)));
+    exchange.remarks().put("through", Time.FOR_EVER);
+    gate.audit(exchange, isScanner);
+    if (isScanner) {
+      throw refusal;
+    }
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().readClock(done),
+            reply -> {
+              if (!(reply instanceof Depot.ClockState clock)) {
+                throw problem(reply);
+              }
+              if (clock.setting().allowanceMillis().isPresent()) {
+                throw refusal;
+              }
+              gate.whenNoteIsDurable(exchange, _ -> close(exchange, Time.FOR_EVER, streams));
+            });
+  }
+
+  private void close(Exchange exchange, long through, List<Integer> streams) {
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
             (machines, done) -> machines.role().close(through, streams, done),

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
@@ -19,10 +20,19 @@ public interface Examiner {
 
   /** {@code compiled} goes into the catalog. */
   record Accepted(
-      ObjectNode analysis, CompiledProgram compiled, LocalWork localWork, Estimate estimate)
+      ObjectNode analysis,
+      CompiledProgram compiled,
+      LocalWork localWork,
+      Estimate estimate,
+      Guesses guesses)
       implements Verdict {
+    public Accepted(
+        ObjectNode analysis, CompiledProgram compiled, LocalWork localWork, Estimate estimate) {
+      this(analysis, compiled, localWork, estimate, Guesses.NONE);
+    }
+
     public Accepted with(Estimate made) {
-      return new Accepted(analysis, compiled, localWork, made);
+      return new Accepted(analysis, compiled, localWork, made, guesses);
     }
   }
 

@@ -14,12 +14,16 @@ import tools.jackson.databind.node.ObjectNode;
 final class Gate {
   private static final long AUDIT_PATIENCE_MILLIS = 5_000;
 
+  private static final int LONGEST_ADDRESS = 512;
+
   private final Identities identities;
+  private final AuditAllowance allowance;
   private final Access access;
 
   Gate(Supervisor<?> supervisor, Access access) {
     identities = new Identities(supervisor, access.signIn());
     this.access = access;
+    allowance = new AuditAllowance(access.audit()::isOvergrown);
   }
 
   Consumer<Exchange> forDepot(String depot, Consumer<Exchange> handler) {
@@ -59,10 +63,11 @@ final class Gate {
               exchange.admit(identity);
               Bearer bearer = identity.bearer();
               boolean audited = isAdministrative(exchange, bearer);
+              boolean forbidden = !bearer.isAdmin() && !allowed.test(bearer.grant());
               if (audited) {
-                audit(exchange, bearer);
+                audit(exchange, forbidden);
               }
-              if (!bearer.isAdmin() && !allowed.test(bearer.grant())) {
+              if (forbidden) {
                 throw new Problem(
                     403, "This token may not make this call, which takes " + wanted + ".");
               }
@@ -76,7 +81,7 @@ final class Gate {
   }
 
   /** With a disk that hangs the operator must still be able to revoke a token, so it gives up. */
-  private void whenNoteIsDurable(Exchange exchange, Consumer<Exchange> handler) {
+  void whenNoteIsDurable(Exchange exchange, Consumer<Exchange> handler) {
     exchange.<Boolean>hold(
         done -> {
           var first = new CompletableFuture<Boolean>();
@@ -101,12 +106,42 @@ final class Gate {
             && !path.startsWith("/v1/drafts/");
   }
 
-  private void audit(Exchange exchange, Bearer bearer) {
+  /** Notes the call. If the caller has used up their part of the log, it must not go on. */
+  void audit(Exchange exchange, boolean forbidden) {
+    Bearer bearer = exchange.bearer();
+    if (!bearer.isAdmin() && !allowance.isCounting()) {
+      exchange
+          .loop()
+          .after(
+              AuditAllowance.PERIOD_MILLIS,
+              () ->
+                  allowance.endPeriod(
+                      (name, calls) ->
+                          access
+                              .audit()
+                              .note(Json.object().put("who", name).put("refused_calls", calls))));
+    }
+    if (bearer.isAdmin() || allowance.admits(bearer.name(), forbidden)) {
+      note(exchange, bearer);
+    } else if (!forbidden) {
+      throw new Problem(
+          429,
+          "This node's audit log has taken much of its disk, so it notes few calls until the operator has moved it. Try again in a minute.");
+    }
+  }
+
+  private static String shortened(String address) {
+    return address.length() > LONGEST_ADDRESS
+        ? address.substring(0, LONGEST_ADDRESS) + "..."
+        : address;
+  }
+
+  private void note(Exchange exchange, Bearer bearer) {
     ObjectNode act =
         Json.object()
             .put("who", bearer.name())
             .put("from", String.valueOf(exchange.request().remoteAddress()))
-            .put("call", exchange.request().method() + " " + exchange.request().uri());
+            .put("call", exchange.request().method() + " " + shortened(exchange.request().uri()));
     access.audit().note(act);
     exchange.whenFinished(
         () -> {

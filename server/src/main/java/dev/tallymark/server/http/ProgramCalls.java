@@ -139,7 +139,11 @@ final class ProgramCalls {
                 if (!forced) {
                   EstimateJson.requireFit(accepted, fleet);
                 }
-                add(exchange, change.with(accepted.compiled()), priority, accepted);
+                GuessGate.pass(
+                    managing(exchange, supervisor),
+                    name,
+                    accepted.guesses(),
+                    () -> add(exchange, change.with(accepted.compiled()), priority, accepted));
               },
               ProgramCalls::refuse);
         });

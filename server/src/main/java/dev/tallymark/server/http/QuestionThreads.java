@@ -2,11 +2,13 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.QuestionCompiler;
 import dev.tallymark.tally.Tally;
@@ -152,6 +154,12 @@ final class QuestionThreads {
         exchange.later(() -> failed.accept(noRoom));
         return false;
       }
+    }
+
+    @Override
+    public void charge(Guesses guesses) {
+      this.<Boolean>onLoop(
+          done -> GuessGate.pass(session, QuestionName.ASK, guesses, () -> done.accept(true)));
     }
 
     /** The answers so far are no longer kept. */

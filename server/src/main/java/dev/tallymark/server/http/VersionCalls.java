@@ -135,7 +135,11 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   at,
                   exchange.bearer().name(),
                   System.currentTimeMillis());
-          propose(session, request, accepted.analysis());
+          GuessGate.pass(
+              session,
+              program.name(),
+              accepted.guesses(),
+              () -> propose(session, request, accepted.analysis()));
         },
         ProgramCalls::refuse);
   }

@@ -68,6 +68,7 @@ public final class AnswerLane {
   private final Inbox inbox;
   private final EvidenceStore evidence;
   private final Clerk clerk;
+  private final DiskGuard diskGuard;
   private final AnswerLoan loan;
   private final Function<Deployment, Planned> plans;
   private final Consumer<Suspended> whenSuspended;
@@ -105,6 +106,7 @@ public final class AnswerLane {
       Fleet fleet,
       EvidenceStore evidence,
       Clerk clerk,
+      DiskGuard diskGuard,
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended) {
     this.plans = plans;
@@ -113,6 +115,7 @@ public final class AnswerLane {
     this.fleet = fleet;
     this.evidence = evidence;
     this.clerk = clerk;
+    this.diskGuard = diskGuard;
     this.whenSuspended = whenSuspended;
     placesKey = Space.ANSWERS.key(lane).octet(0).toBytes();
     currentAt = new long[fleet.shards().size()];
@@ -339,6 +342,13 @@ public final class AnswerLane {
     return run != null && run.isPrevious() && !lostSites.sites().isEmpty() ? null : run;
   }
 
+  private static long bytesOf(List<Item.Derived> answers) {
+    return answers.stream()
+        .map(Item.Derived::tuple)
+        .mapToLong(tuple -> BYTES_AN_ANSWER + tuple.values().length + tuple.need().nameBytes())
+        .sum();
+  }
+
   private void noteLosses() {
     runs.headMap(lostThrough, true).values().stream()
         .filter(ProgramRun::speaksForProgram)
@@ -432,6 +442,7 @@ public final class AnswerLane {
             if (counted(program) instanceof ProgramRun run) {
               run.add(ofProgram);
               holding.note(run, ofProgram.size());
+              diskGuard.took(run.program(), () -> bytesOf(ofProgram));
             }
           });
       clerk.keepUp();

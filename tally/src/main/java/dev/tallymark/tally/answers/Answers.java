@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -46,6 +47,7 @@ public final class Answers {
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
   private final Clerk clerk;
+  private final DiskGuard diskGuard;
   private final Map<Lane, AnswerLane> lanes = new EnumMap<>(Lane.class);
   private final TreeMap<Long, AnswerLog> byOrigin = new TreeMap<>();
 
@@ -65,14 +67,20 @@ public final class Answers {
       Genesis genesis,
       Fleet fleet,
       Function<Deployment, Planned> plans,
-      Consumer<Suspended> whenSuspended) {
+      Consumer<Suspended> whenSuspended,
+      BiConsumer<Deployment, String> stopEverywhere) {
     this.host = host;
     this.plans = plans;
     this.fleet = fleet;
     clerk = new Clerk(host);
+    diskGuard =
+        new DiskGuard(
+            host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
     for (Lane lane : Lane.BY_PRIORITY) {
-      lanes.put(lane, new AnswerLane(host, lane, fleet, evidence, clerk, plans, whenSuspended));
+      lanes.put(
+          lane,
+          new AnswerLane(host, lane, fleet, evidence, clerk, diskGuard, plans, whenSuspended));
     }
     new Reaper(host.clock(), this, evidence);
     host.clock().after(SAVE_MILLIS, this::savePlaces);
@@ -249,6 +257,7 @@ public final class Answers {
   }
 
   private void erase(long origin) {
+    diskGuard.forget(origin);
     requireNonNull(byOrigin.remove(origin)).remove();
     host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().fixed(origin).toBytes()));
   }

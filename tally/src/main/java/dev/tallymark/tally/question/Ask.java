@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
@@ -80,6 +81,8 @@ public final class Ask {
     guesses =
         caller.compute(
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
+    caller.charge(
+        caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of())));
     through = end.orElseGet(() -> closedThrough(caller, streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();

@@ -3,6 +3,7 @@ package dev.tallymark.tally.question;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
@@ -47,6 +48,9 @@ public interface Caller {
 
   /** The same for a plan, which must also pass the checks that the fleet makes of any program. */
   Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner);
+
+  /** Returns if this caller may make these guesses, which then count as made. */
+  default void charge(Guesses guesses) {}
 
   default Fleet fleet() {
     return await((node, done) -> done.accept(node.catalog().current()));
