@@ -44,6 +44,7 @@ public final class Answers {
   private static final long QUIET_MILLIS = 400;
 
   private final Host host;
+  private final long fleetIdentity;
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
   private final Clerk clerk;
@@ -71,6 +72,7 @@ public final class Answers {
       BiConsumer<Deployment, String> stopEverywhere) {
     this.host = host;
     this.plans = plans;
+    fleetIdentity = genesis.identity();
     this.fleet = fleet;
     clerk = new Clerk(host);
     diskGuard =
@@ -159,13 +161,22 @@ public final class Answers {
         cursor.map(
             text ->
                 Bookmark.parse(text)
+                    .filter(mark -> isThisFleet(mark.fleet()))
                     .orElseThrow(
                         () -> new IllegalArgumentException("no tally node made this cursor")));
-    return new Subscriber(logOf(program), bookmark, wake);
+    if (bookmark.isPresent() && bookmark.get().program() != program.origin()) {
+      throw new Tally.OtherProgram(bookmark.get().program() > fleet.version());
+    }
+    return new Subscriber(fleetIdentity, logOf(program), bookmark, wake);
+  }
+
+  private boolean isThisFleet(OptionalLong identity) {
+    return identity.orElse(fleetIdentity) == fleetIdentity;
   }
 
   public Tally.Evidence evidence(String seal) {
     return SealId.parse(seal)
+        .filter(id -> isThisFleet(id.fleet()))
         .map(id -> hasExpired(id) ? new Tally.Gone() : evidence.of(id, fleet))
         .orElse(new Tally.NoSuchSeal());
   }
