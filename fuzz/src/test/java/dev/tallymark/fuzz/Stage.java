@@ -43,6 +43,7 @@ final class Stage {
 
   /** A tally node whose neighbours say only what {@link #tell} makes them. */
   Stage() {
+    world.network().expectLies();
     var catalog = new FakeCatalog(world, GENESIS);
     world.start("t0", host -> new TallyNode(host, GENESIS, catalog.at(host)));
     for (String name : List.of("t1", "d000-a")) {

@@ -18,7 +18,6 @@ import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.flow.Forward;
@@ -50,16 +49,6 @@ public final class WireTarget {
   private static final Roster FOUNDERS = new Roster(Stage.GENESIS.fleet().sites().keySet());
   private static final List<Consumer<byte[]>> READERS = readers();
   private static final int INPUTS_A_STAGE = 5_000;
-
-  /**
-   * A peer that says these things has been understood. The node halts on purpose: see
-   * docs/security.md.
-   */
-  private static final List<String> LIES =
-      List.of(
-          "a depot sends only for programs that were ordered",
-          "a depot's seals never go back",
-          "nobody has more of an outbox than was written");
 
   private static Stage stage = new Stage();
   private static long inputs;
@@ -170,14 +159,7 @@ public final class WireTarget {
   }
 
   private static void tell(String from, Topic topic, byte[] body) {
-    try {
-      refusing(() -> stage.tell(new Envelope(from, "t0", topic, body)));
-    } catch (Invariant.Broken halt) {
-      if (!LIES.contains(String.valueOf(halt.getMessage()))) {
-        throw halt;
-      }
-      stage = new Stage();
-    }
+    refusing(() -> stage.tell(new Envelope(from, "t0", topic, body)));
   }
 
   private static void forward(Route route, Forward message) {

@@ -6,11 +6,13 @@ import dev.tallymark.catalog.CatalogText;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.link.LinkText;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +21,15 @@ import org.slf4j.LoggerFactory;
 final class Tap {
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
 
+  private static final Pattern LINE_START = Pattern.compile("\\S+ -> \\S+ [A-Z_]+ ");
+
   private @Nullable OutputStream file;
 
   /** If it throws, the tap stays as it was. */
   synchronized void redirect(Optional<Path> path) throws IOException {
+    if (path.isPresent()) {
+      requireOwnKind(path.get());
+    }
     OutputStream old = file;
     file =
         path.isEmpty()
@@ -31,6 +38,18 @@ final class Tap {
                 path.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     if (old != null) {
       old.close();
+    }
+  }
+
+  /** Any local user may name the file, so nothing is added to one that holds something else. */
+  private static void requireOwnKind(Path path) throws IOException {
+    if (Files.isRegularFile(path)) {
+      try (InputStream in = Files.newInputStream(path)) {
+        String start = new String(in.readNBytes(256), UTF_8);
+        if (!start.isEmpty() && !LINE_START.matcher(start).lookingAt()) {
+          throw new IOException("it holds something other than a tap's lines");
+        }
+      }
     }
   }
 

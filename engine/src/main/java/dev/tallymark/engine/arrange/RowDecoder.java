@@ -54,6 +54,23 @@ final class RowDecoder {
     return symbolic[column] && column != keyColumn;
   }
 
+  boolean areWhole(byte[] rows) {
+    var check = new Values.Reader();
+    check.open(rows);
+    try {
+      while (check.hasMore()) {
+        for (boolean isSymbol : symbolic) {
+          if (check.next() != isSymbol) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (In.Malformed _) {
+      return false;
+    }
+  }
+
   void open(byte[] rows) {
     encoded = rows;
     reader.open(rows);

@@ -140,6 +140,18 @@ final class RowFrontier {
                 || !arrangements.contains(chunk.arrangement));
   }
 
+  /**
+   * Whether {@link #sealed} can take the seal, now or once rows that are held have been appended.
+   */
+  boolean couldClaim(String depot, DepotClaim whole, Collection<Long> arrangements) {
+    Source source = source(depot);
+    var elsewhere = new TreeMap<>(whole.rows().elsewhere());
+    elsewhere.keySet().retainAll(arrangements);
+    elsewhere.putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
+    return new Coverage(whole.coverage().usual(), elsewhere)
+        .follows(source.coverage, arrangements.size());
+  }
+
   Set<Long> backfillingAt(String depot) {
     return source(depot).backfilling;
   }

@@ -8,7 +8,6 @@ import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Route;
-import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.List;
@@ -136,7 +135,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   @Override
   public boolean take(byte[] body) {
-    owner.take(this, Item.readAll(Squeeze.unpack(body)));
+    owner.take(this, frontier.itemsOf(body));
     return true;
   }
 

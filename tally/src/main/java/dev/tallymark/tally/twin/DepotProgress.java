@@ -63,6 +63,11 @@ final class DepotProgress {
     hasClaim = false;
   }
 
+  /** Whether a seal of the live flow goes no further back than the last. */
+  boolean couldClaim(DepotClaim claim, int programs) {
+    return claim.coverage().follows(claimed, programs);
+  }
+
   /** Takes a seal of the live flow, which was ordered for so many programs. */
   void claimed(DepotClaim claim, int programs, long now) {
     Coverage newer = claim.coverage();

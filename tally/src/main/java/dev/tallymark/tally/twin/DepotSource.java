@@ -17,6 +17,7 @@ import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.view.TwinView;
@@ -45,6 +46,39 @@ final class DepotSource implements Inlink.Receiver {
       Owner owner) {
     int streams() {
       return schemas.newest().streams().size();
+    }
+
+    /** All of a message is checked before any of it is taken. */
+    List<Item> itemsOf(byte[] body) {
+      List<Item> items = Item.readAll(Squeeze.unpack(body));
+      require(
+          items.stream().allMatch(receiver::couldBeSent),
+          "a depot sends only for programs that were ordered");
+      require(items.stream().allMatch(this::fitsSchema), "a depot's rows and needs fit the schema");
+      return items;
+    }
+
+    /** A depot's certificate may be in a thief's hands, so nothing that it says halts this node. */
+    void require(boolean holds, String what) {
+      if (!holds) {
+        host.network().misbehaved(what);
+        throw new In.Malformed("it is not so that " + what);
+      }
+    }
+
+    private boolean fitsSchema(Item item) {
+      return switch (item) {
+        case Item.Rows some -> rows.areWellFormed(some);
+        case Item.Derived derived -> fitsSchema(derived.tuple().need());
+        case Item.Shared shared ->
+            shared.tuples().stream().allMatch(tuple -> fitsSchema(tuple.need()));
+        case Item.Evidence _, Item.Gap _ -> true;
+      };
+    }
+
+    private boolean fitsSchema(Need need) {
+      return need.parts().isEmpty()
+          || need.parts().stream().allMatch(part -> part.stream() < streams());
     }
 
     DepotClaim checked(DepotClaim claim) {
@@ -258,7 +292,7 @@ final class DepotSource implements Inlink.Receiver {
 
   @Override
   public boolean take(byte[] body) {
-    List<Item> items = Item.readAll(Squeeze.unpack(body));
+    List<Item> items = context.itemsOf(body);
     if (context.rows.take(depot, items)) {
       context.pacer.soon();
     }
@@ -271,6 +305,11 @@ final class DepotSource implements Inlink.Receiver {
     DepotClaim claim;
     try {
       claim = context.checked(codec.decode(bytes));
+      context.require(
+          progress.couldClaim(claim, context.owner.programs().size()),
+          "a depot's seals never go back");
+      context.require(
+          context.rows.couldClaim(depot, claim), "an arrangement's seals never go back");
     } catch (In.Malformed e) {
       // Later seals of this flow may rely on its lists.
       link().reopen();

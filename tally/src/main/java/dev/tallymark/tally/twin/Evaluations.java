@@ -163,6 +163,20 @@ final class Evaluations {
     return true;
   }
 
+  /** A depot sends only what its own stage gives, and only for programs that were ordered. */
+  boolean couldComeFromDepot(Item item) {
+    return switch (item) {
+      case Item.Derived derived ->
+          derived.program() <= version
+              && derived.stage() == 0
+              && (!(running.get(derived.program()) instanceof Evaluation evaluation)
+                  || derived.send()
+                      < evaluation.planned().plan().stages().getFirst().sends().size());
+      case Item.Shared _, Item.Rows _ -> true;
+      case Item.Evidence _, Item.Gap _ -> false;
+    };
+  }
+
   private void take(Item.Derived derived) {
     if (running.get(derived.program()) instanceof Evaluation evaluation) {
       evaluation.take(derived);

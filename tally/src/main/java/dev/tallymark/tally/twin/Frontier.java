@@ -42,6 +42,9 @@ final class Frontier implements DepotSource.Owner {
   interface Receiver {
     void take(List<Item> items);
 
+    /** Whether a depot that keeps to the twin's orders could have sent it. */
+    boolean couldBeSent(Item item);
+
     void moved();
 
     /** The depot's flow has left programs behind that only a backfill can move. */
@@ -249,6 +252,10 @@ final class Frontier implements DepotSource.Owner {
 
   DepotClaim decode(byte[] claim) {
     return context.checked(DepotClaim.decode(claim));
+  }
+
+  List<Item> itemsOf(byte[] body) {
+    return context.itemsOf(body);
   }
 
   Coverage coverage(String depot) {

@@ -659,6 +659,11 @@ public final class Twin {
     }
 
     @Override
+    public boolean couldBeSent(Item item) {
+      return evaluations.couldComeFromDepot(item);
+    }
+
+    @Override
     public void stranded(String depot) {
       backfills.reported(depot);
     }

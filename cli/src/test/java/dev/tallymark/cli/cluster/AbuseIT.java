@@ -1,0 +1,113 @@
+package dev.tallymark.cli.cluster;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a caller with a valid token must not be able to do. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class AbuseIT {
+  private static final String HEAD = ".decl o(t: time, s: symbol)\n.output o\n";
+  private static final String FOR_EVER = "{\"through\": " + Long.MAX_VALUE + "}";
+
+  private Cluster cluster;
+  private Node admin;
+
+  @BeforeAll
+  void up(@TempDir Path temp) throws Exception {
+    Path schema = Shell.HOME.resolve("examples/northgate/schema.dl");
+    cluster =
+        Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual", "--schema", schema);
+    admin = cluster.node("t0").as(cluster.adminToken());
+  }
+
+  @AfterAll
+  void down() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void guessesAtPrivateValuesAreBoundedAcrossProgramsAndQuestions() throws Exception {
+    Node eve = admin.as(token("eve", "\"analyst\""));
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"eve\", \"guesses\": 100}").is(200);
+
+    assertThat(eve.insist("PUT", "/v1/programs/pins", pins(0, 64)).status()).isIn(200, 201);
+    eve.insist("PUT", "/v1/programs/more", pins(64, 128)).is(403);
+    eve.insist("PUT", "/v1/programs/pins?replace=true", pins(64, 128)).is(403);
+    eve.insist("DELETE", "/v1/programs/pins", "").is(204);
+    eve.insist("POST", "/v1/ask", pins(64, 128)).is(403);
+    eve.insist("POST", "/v1/ask", pins(36, 100)).is(200);
+    assertThat(admin.get("/v1/blinding").is(200).json().at("/guesses/0/made").asInt())
+        .isEqualTo(100);
+
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"eve\", \"guesses\": null}").is(200);
+    eve.insist("POST", "/v1/ask", pins(64, 128)).is(200);
+  }
+
+  @Test
+  void underACapBlindedValuesAreOnlyUsedWhole() throws Exception {
+    Node ann = admin.as(token("ann", "\"analyst\""));
+    String letters = HEAD + "o(t, substr(p, i, 1)) :- scan{parcel: p, at: t}, i = range(0, 16).";
+    ann.insist("POST", "/v1/ask", letters).is(200);
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"ann\", \"values\": 40}").is(200);
+
+    ann.insist("POST", "/v1/ask", letters).is(403);
+    ann.insist("PUT", "/v1/programs/letters", letters).is(403);
+    ann.insist("POST", "/v1/ask", HEAD + "o(t, p) :- scan{parcel: p, at: t}.").is(200);
+  }
+
+  @Test
+  void aScannerCannotEndItsDepot() throws Exception {
+    Node depot = cluster.node("d001-a");
+    Node scanner = depot.as(token("scanner-7", "\"depot\", \"depot\": \"d001\""));
+    scanner.insist("POST", "/v1/close", FOR_EVER).is(403);
+    Node operator = depot.as(cluster.adminToken());
+    operator.insist("PUT", "/v1/clock", "{\"mode\": \"wall\", \"allowance_ms\": 60000}").is(200);
+    depot.insist("POST", "/v1/close", FOR_EVER).is(403);
+
+    scanner
+        .insist("POST", "/v1/facts/scan", Cluster.scan("P", "d001", System.currentTimeMillis()))
+        .is(200);
+    assertThat(audit("d001-a"))
+        .anyMatch(line -> line.contains("scanner-7") && line.contains("403"));
+    operator.insist("POST", "/v1/close", FOR_EVER).is(200);
+  }
+
+  @Test
+  void forbiddenCallsTakeLittleOfTheAuditLog() throws Exception {
+    Node monitor = admin.as(token("flood", "\"monitor\""));
+    for (int i = 0; i < 20; i++) {
+      monitor.call("DELETE", "/v1/programs/" + "x".repeat(4_000), "").is(403);
+    }
+
+    assertThat(audit("t0"))
+        .filteredOn(line -> line.contains("xxxx"))
+        .isNotEmpty()
+        .allMatch(line -> line.length() < 1_000);
+  }
+
+  private List<String> audit(String node) throws Exception {
+    return Files.readAllLines(cluster.dir().resolve("logs/" + node + ".audit.jsonl"));
+  }
+
+  private String token(String name, String role) throws Exception {
+    String body = "{\"name\": \"%s\", \"role\": %s}".formatted(name, role);
+    return admin.insist("POST", "/v1/tokens", body).is(201).json().get("token").asString();
+  }
+
+  private static String pins(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(pin -> "o(t, \"%d\") :- scan{at: t, signer: \"%d\"}.\n".formatted(pin, pin))
+        .collect(joining("", HEAD, ""));
+  }
+}

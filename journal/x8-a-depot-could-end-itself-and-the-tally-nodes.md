@@ -1,0 +1,14 @@
+# X8: a scanner could end its depot, and a depot could halt tally nodes
+
+**How it showed.** Both were known by reading. `LyingDepotTest` then halted a tally node in half of its seeds, in five ways.
+
+**Cause.** Any token of a depot could close for ever, and that was not audited. A twin checked a depot's seals and tuples with invariants, or not at all, and only after it had taken a part of them.
+
+**Fix.** A close for ever is audited, and takes the admin's token. The depot's founding token will do only while its clock is manual, since its holder then says when the input has ended.
+A twin checks a whole message before it takes any of it, and drops it. In a simulation that is still a failure (`Network.misbehaved`), unless the test expects lies. The fuzzer no longer excuses any halt.
+A node that has been removed may no longer propose an expiry or draw on a cap, and the proxy's tap adds only to a file of its own kind.
+
+**Test.** `LyingDepotTest`, `AbuseIT` and `TapFileTest`.
+
+**Cost.** A script that retires a depot with a scanner's token, or under a wall clock with the depot's, gets 403. A twin reads each row and seal twice, which was not measured.
+A thief can still spoil or suspend the programs that read their depot, and the tap can still create a new file.

@@ -1,0 +1,68 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** t0 and t1 are the twins, and t2 only keeps the answers. */
+class AnswersFillDiskTest {
+  /** 1 MB of answers for each scan. */
+  private static final String HOG =
+      """
+      .decl copy(at: time, n: number, text: symbol)
+      .output copy
+      copy(t, n, "%s") :- scan{at: t}, m = count : { scan{at: t} }, n = range(m, m + 50).
+      """
+          .formatted("x".repeat(20_000));
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 3, 1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t0", "t2"})
+  void theProgramThatWritesMuchIsSuspendedAndTheOthersGoOn(String node) {
+    Deployment hog = deploy("hog", HOG, "eve");
+    Deployment own = deploy("own", ScriptedFleet.QUIET, "eve");
+    Deployment other = deploy("other", ScriptedFleet.QUIET, "ann");
+    fleet.tally(node).disk().setFreeBytes(100 << 20);
+    scan(12);
+
+    for (String tally : List.of("t0", "t1", "t2")) {
+      assertThat(fleet.tally(tally).node().suspended(hog))
+          .get()
+          .asString()
+          .contains("fill the disk");
+    }
+    assertThat(fleet.answers(node, own)).hasSize(12);
+    assertThat(fleet.answers(node, other)).hasSize(12);
+  }
+
+  @Test
+  void withRoomOnTheDiskItGoesOn() {
+    Deployment hog = deploy("hog", HOG, "eve");
+    fleet.tally("t2").disk().setFreeBytes(3L << 30);
+    scan(12);
+
+    assertThat(fleet.tally("t2").node().suspended(hog)).isEmpty();
+  }
+
+  private Deployment deploy(String name, String source, String author) {
+    fleet.catalog.apply(new Change.AddProgram(name, source, 0, true, author));
+    fleet.settle();
+    return Objects.requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  private void scan(int parcels) {
+    for (int i = 0; i < parcels; i++) {
+      fleet.scan("p" + i, "d000", (3 * i + 1) * HOUR, "arrive");
+      fleet.close((3 * i + 3) * HOUR, "d000");
+      fleet.settle();
+    }
+  }
+}
