@@ -9,5 +9,5 @@ Under a cap, `BlindedUses` finds any use of a blinded value other than whole, wh
 
 **Test.** `GuessesTest` and `AbuseIT`.
 
-**Cost.** An analyst's 1,001st different guess gets 403 until the admin raises the limit, and so does a test of a prefix under any cap. A call with new guesses makes one more change of the catalog, which is a new kind of change.
+**Cost.** An analyst's 1,001st different guess gets 403 until the admin raises the limit, and so does a test of a prefix under any cap. A call with new guesses makes one more change of the catalog, which gets 503 while a voter runs an older build.
 Programs that ran before a cap was set go on, and the row that is given to `why` is not counted.

@@ -5,7 +5,7 @@
 **Cause.** Any token of a depot could close for ever, and that was not audited. A twin checked a depot's seals and tuples with invariants, or not at all, and only after it had taken a part of them.
 
 **Fix.** A close for ever is audited, and takes the admin's token. The depot's founding token will do only while its clock is manual, since its holder then says when the input has ended.
-A twin checks a whole message before it takes any of it, and drops it. In a simulation that is still a failure (`Network.misbehaved`), unless the test expects lies. The fuzzer no longer excuses any halt.
+A twin checks a whole message before it takes any of it, and drops it. In a simulation that is still a failure (`Watchdog.sawDefect`), unless the test expects lies. An answer that a lie brings behind its progress suspends its program (W1). The fuzzer no longer excuses any halt.
 A node that has been removed may no longer propose an expiry or draw on a cap, and the proxy's tap adds only to a file of its own kind.
 
 **Test.** `LyingDepotTest`, `AbuseIT` and `TapFileTest`.

@@ -68,7 +68,9 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
   /** The same for a log that a voter of an older build must read too. Empty if that could not. */
   Optional<Proposal> byOldRules() {
     Change inner = change instanceof Change.ByCaller asked ? asked.change() : change;
-    return inner instanceof Change.ShrinkTables || inner instanceof Change.SkipVersions
+    return inner instanceof Change.ChargeGuesses
+            || inner instanceof Change.ShrinkTables
+            || inner instanceof Change.SkipVersions
         ? Optional.empty()
         : Optional.of(new Proposal(id, basis, change, false));
   }

@@ -28,7 +28,6 @@ public final class FakeNetwork {
   private final List<Predicate<Envelope>> cuts = new ArrayList<>();
   private final List<Consumer<Envelope>> taps = new ArrayList<>();
   private Weather weather = Weather.CALM;
-  private boolean liesExpected;
   private long messages;
   private long bytes;
 
@@ -70,15 +69,6 @@ public final class FakeNetwork {
   }
 
   /** Shows each message as it is sent, whatever becomes of it. */
-  /** From now on it is no failure if a node finds that a peer has broken the protocol. */
-  public void expectLies() {
-    liesExpected = true;
-  }
-
-  void misbehaved(String what) {
-    Invariant.check(liesExpected, what);
-  }
-
   public void tap(Consumer<Envelope> tap) {
     taps.add(tap);
   }

@@ -237,11 +237,6 @@ public final class Machine<T> {
     }
 
     @Override
-    public void misbehaved(String what) {
-      world.network().misbehaved(what);
-    }
-
-    @Override
     public void listen(Topic topic, Listener listener) {
       Invariant.check(listeners.put(topic, listener) == null, "one listener for each topic");
     }

@@ -9,6 +9,7 @@ import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeCatalog;
+import dev.tallymark.fakes.LenientWatchdog;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
@@ -43,9 +44,11 @@ final class Stage {
 
   /** A tally node whose neighbours say only what {@link #tell} makes them. */
   Stage() {
-    world.network().expectLies();
+
     var catalog = new FakeCatalog(world, GENESIS);
-    world.start("t0", host -> new TallyNode(host, GENESIS, catalog.at(host)));
+    world.start(
+        "t0",
+        host -> new TallyNode(host.watchedBy(new LenientWatchdog()), GENESIS, catalog.at(host)));
     for (String name : List.of("t1", "d000-a")) {
       world.start(name, host -> networks.computeIfAbsent(name, _ -> host.network()));
     }

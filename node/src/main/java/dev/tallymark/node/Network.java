@@ -18,11 +18,4 @@ public interface Network {
 
   /** One listener for each topic. A message that it finds malformed is dropped. */
   void listen(Topic topic, Listener listener);
-
-  /**
-   * A peer has said something well formed that no sound node says, and it is being ignored. That
-   * must not halt this node, since the peer may be in a thief's hands. In a simulation it is a
-   * failure.
-   */
-  default void misbehaved(String what) {}
 }

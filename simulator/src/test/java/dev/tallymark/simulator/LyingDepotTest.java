@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.LenientWatchdog;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -41,10 +42,15 @@ class LyingDepotTest {
   void noTallyNodeHalts(long seed) {
     var random = new SplittableRandom(seed);
     var fleet = seed % 2 == 0 ? new ScriptedFleet(2, 2, 2) : ScriptedFleet.blinded(2, 2, 1);
+    for (String name : List.of("t0", "t1")) {
+      fleet.tally(name).watchWith(new LenientWatchdog());
+      fleet.tally(name).crash();
+      fleet.tally(name).start();
+    }
     fleet.deploy("quiet", ScriptedFleet.QUIET);
     fleet.deploy("unarranged", ScriptedFleet.unarrangedMissing());
     fleet.deploy("missing", ScriptedFleet.example("missing"));
-    fleet.world.network().expectLies();
+
     forge(fleet, random);
 
     for (int round = 0; round < 10; round++) {
@@ -80,6 +86,7 @@ class LyingDepotTest {
   }
 
   private static void forge(ScriptedFleet fleet, SplittableRandom random) {
+    int rarity = random.nextInt(4, 40);
     Set<Envelope> passed = Collections.newSetFromMap(new IdentityHashMap<>());
     fleet
         .world
@@ -89,7 +96,7 @@ class LyingDepotTest {
               if (!message.from().startsWith("d001")
                   || !message.to().startsWith("t")
                   || !passed.add(message)
-                  || random.nextInt(8) > 0) {
+                  || random.nextInt(rarity) > 0) {
                 return false;
               }
               var forged =
@@ -154,10 +161,6 @@ class LyingDepotTest {
     for (long end = fleet.world.now() + millis; fleet.world.now() < end; ) {
       try {
         fleet.world.run(end - fleet.world.now());
-      } catch (dev.tallymark.seal.Invariant.Broken b) {
-        if (!String.valueOf(b.getMessage()).startsWith("no answer comes")) {
-          throw b;
-        } // TEMP
       } catch (In.Malformed malformed) {
         if (Arrays.stream(malformed.getStackTrace())
             .noneMatch(

@@ -61,7 +61,7 @@ final class DepotSource implements Inlink.Receiver {
     /** A depot's certificate may be in a thief's hands, so nothing that it says halts this node. */
     void require(boolean holds, String what) {
       if (!holds) {
-        host.network().misbehaved(what);
+        host.watchdog().sawDefect(what);
         throw new In.Malformed("it is not so that " + what);
       }
     }
