@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +155,7 @@ final class Judge {
     answers.putIfAbsent(new Given(row, answer.version()), cluster.world().now());
     if (rows.add(row) && idleSince.isPresent()) {
       Violation.check(
-          !wasDueWhenIdle(row, answer.need(), answer.version()),
+          !wasDueWhenIdle(row, awaitedBy(answer), answer.version()),
           "an answer waits for its need and nothing else",
           row,
           answer.need(),
@@ -212,5 +214,17 @@ final class Judge {
             || (need.parts().stream().allMatch(part -> part.through() <= idleHorizon)
                 && models.of(version).modelOf(Time.FOR_EVER, idleHorizon).contains(row));
     return ticksWereThere && seals.wasMet(need, idleSince.orElseThrow());
+  }
+
+  /** An answer from tables alone waits until its version is in force, which the closes show. */
+  private Need awaitedBy(Tally.Answer answer) {
+    long begins = models.beginningOf(answer.version());
+    if (answer.stamp() != Time.NEVER || begins == Time.NEVER) {
+      return answer.need();
+    }
+    return Need.of(
+        IntStream.range(0, cluster.genesis().schema().streams().size())
+            .mapToObj(stream -> new Need.Part(stream, begins, Depots.ALL))
+            .toList());
   }
 }

@@ -71,6 +71,12 @@ final class VersionModels {
     return stretches().stream().anyMatch(one -> one.model.followingFrom(through).contains(row));
   }
 
+  /** No version is in force before the program's start. */
+  long beginningOf(int number) {
+    Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
+    return Math.max(version(number).from(), last.requestedStart().start());
+  }
+
   boolean isInModel(Row row, int number) {
     return of(number).followingFrom(Time.FOR_EVER).contains(row);
   }
@@ -89,8 +95,11 @@ final class VersionModels {
     long start = Math.max(from, stretches().getFirst().after);
     boolean early =
         model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row);
-    return (model.coveredBy(until).contains(row) && !early)
-        || model.coveredBy(Time.NEVER).contains(row);
+    if (model.coveredBy(Time.NEVER).contains(row)) {
+      // It follows from tables alone, so it is the version's if that is ever in force.
+      return beginningOf(number) < until;
+    }
+    return model.coveredBy(until).contains(row) && !early;
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {

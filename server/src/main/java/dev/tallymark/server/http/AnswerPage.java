@@ -79,7 +79,9 @@ final class AnswerPage {
       throw new Problem(404, "The program has been removed.");
     }
     rest.put("more", more).put("next", session.<String>ask(_ -> subscription.cursor()));
-    LongText.reply(session.exchange(), this::write);
+    session.<Boolean>await(
+        (_, done) -> subscription.whenDurable(() -> done.accept(true)),
+        _ -> LongText.reply(session.exchange(), this::write));
   }
 
   private void take(Tally.Event event) {

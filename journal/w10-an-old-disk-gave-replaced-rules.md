@@ -1,0 +1,14 @@
+# W10: a node on an old disk gave the answers of replaced rules
+
+**How it showed.** A tally node started on a disk from before a replacement, and reached the depots but no other tally node. It delivered the old version's answers past their end, kept them, and lent them to other nodes.
+
+**The cause.** With no quorum, a starting node took answers by its own copy of the catalog.
+
+**The fix.** `Witnesses`. A replacement or table is made only when both members of half of the open sites have synced its fence, as every tally node already had to. A node that starts with no quorum takes no answers until a tally node
+that is sure, or more than half of the open sites, show that its copy lacks no fence and no replacement. Any two such sets share a site. Nothing false enters its log, so there is nothing to purge or to copy.
+Waiting for a quorum would have been simpler, but running programs must go on without one.
+
+**The tests.** `OldDiskRulesTest`.
+
+**What it cost.** A change needs half of the open sites, and its fence stands for one more round trip. A node that starts with no quorum, no other running tally node and half of the sites or fewer answers 503.
+There is a new topic, so no change is accepted during an upgrade until half of the sites have the new build. Answers that an earlier build has already stored in this way stay, until that node's disk is emptied.
