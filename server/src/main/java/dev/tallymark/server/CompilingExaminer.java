@@ -276,12 +276,15 @@ public final class CompilingExaminer implements Examiner {
                 CompiledProgram.of(source, both.plan(), both.lookBack())
                     .then(
                         compiled ->
-                            accept(
-                                both,
-                                compiled,
-                                localWork,
-                                Guesses.of(checked.orElseThrow()),
-                                startup)));
+                            guessesOf(source, checked.orElseThrow())
+                                .then(
+                                    guesses ->
+                                        accept(both, compiled, localWork, guesses, startup))));
+  }
+
+  /** With a budget of its own, since it is no part of planning. */
+  private static Result<Guesses> guessesOf(Source source, Program program) {
+    return new CompileBudget().limit(source, () -> Result.of(Guesses.of(program), List.of()));
   }
 
   private static Result<Accepted> accept(
