@@ -1,5 +1,10 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.lookback.Handover;
+import java.util.function.IntFunction;
+import java.util.function.Function;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
@@ -33,6 +38,8 @@ public final class Compiler {
   /** A plan that is right only on the facts of its look-back, and the analysis behind it. */
   public record Compiled(Analysis analysis, Plan plan, LookBack lookBack) {}
 
+  record Run(Analysis analysis, StartPoint startPoint) {}
+
   private Compiler() {}
 
   /** The same schema, source and layout give the same plan on every node. */
@@ -45,9 +52,50 @@ public final class Compiler {
   /** A plan for the answers after a start point, which reads no further back than they need. */
   public static Result<Compiled> compile(
       Schema schema, Source source, Layout layout, StartPoint startPoint) {
+    return compile(schema, source, layout, startPoint, _ -> schema);
+  }
+
+  /**
+   * The same for a version with predecessors, each of which sees its own revision of the schema.
+   * The result's start point names only those predecessors that the plan needs.
+   */
+  public static Result<Compiled> compile(
+      Schema schema, Source source, Layout layout, StartPoint startPoint, IntFunction<Schema> revisions) {
     return Language.check(schema, source)
-        .then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())))
-        .then(analysis -> plan(analysis, layout, startPoint));
+        .then(
+            program ->
+                analyze(
+                    program,
+                    startPoint,
+                    one ->
+                        one.source().isEmpty()
+                            ? Result.of(program, List.of())
+                            : Language.check(
+                                revisions.apply(one.schemaRevision()), new Source(source.name(), one.source()))))
+        .then(run -> plan(run.analysis, layout, run.startPoint));
+  }
+
+  /** The rules of one run, with those that take over rows from its predecessors. */
+  static Result<Run> analyze(
+      Program program, StartPoint startPoint, Function<Predecessor, Result<Program>> check) {
+    RunScope scope = startPoint.scope();
+    Result<Analysis> own = Analyzer.analyze(ScopedProgram.of(program, scope));
+    if (scope.predecessors().isEmpty() || own.value().isEmpty()) {
+      return own.then(analysis -> Result.of(new Run(analysis, startPoint), List.of()));
+    }
+    var handover = new Handover(own.orElseThrow(), startPoint);
+    for (Predecessor one : scope.predecessors()) {
+      var itsScope = new RunScope(Time.FOR_EVER, one.tables(), List.of());
+      // If this build refuses the old rules, it cannot tell what they derive.
+      check
+          .apply(one)
+          .then(old -> Analyzer.analyze(ScopedProgram.of(old, itsScope)))
+          .value()
+          .ifPresent(old -> handover.add(one, old));
+    }
+    var narrowed = new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
+    return (handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program()))
+        .then(analysis -> Result.of(new Run(analysis, narrowed), List.of()));
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */

@@ -27,8 +27,8 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
    */
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
-    return Analyzer.analyze(ScopedProgram.of(program, asked.scope()))
-        .then(analysis -> plan(analysis, layout, kept(analysis, asked, expiredThrough)));
+    return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
+        .then(run -> plan(run.analysis(), layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
   }
 
   private static Result<QuestionPlan> plan(Analysis analysis, Layout layout, StartPoint covered) {

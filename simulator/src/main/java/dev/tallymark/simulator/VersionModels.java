@@ -88,9 +88,15 @@ final class VersionModels {
             .reduce(Time.FOR_EVER, Math::min);
     long start = Math.max(from, stretches().getFirst().after);
     boolean early =
-        model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row);
+        model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row) && !wasOpenAtAnEnd(row, start);
     return (model.coveredBy(until).contains(row) && !early)
         || model.coveredBy(Time.NEVER).contains(row);
+  }
+
+  /** Whether an earlier version derives it too, but only after its own end. */
+  private boolean wasOpenAtAnEnd(Row row, long start) {
+    return stretches().stream()
+        .anyMatch(one -> one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {

@@ -3,6 +3,8 @@ package dev.tallymark.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
@@ -90,6 +92,78 @@ class VersionBoundariesTest {
         .containsExactlyInAnyOrderElementsOf(fleet.answers("t0", untouched));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShorterWindowLosesNoAlertThatBothVersionsDerive(boolean rowHasATime) {
+    Deployment program = deploy(missing(24, rowHasATime));
+    fleet.scan("early", "d000", HOUR, "arrive");
+    fleet.scan("between", "d000", 10 * HOUR, "arrive");
+    fleet.scan("found in time for the old rules", "d000", 11 * HOUR, "arrive");
+    fleet.scan("late", "d000", 20 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    replace(missing(12, rowHasATime), 30 * HOUR);
+    fleet.scan("found in time for the old rules", "d001", 31 * HOUR, "delivered");
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactlyInAnyOrder("early v1", "between v2", "late v2");
+  }
+
+  @Test
+  void aRowThatIsStillOpenPassesThroughAShortVersion() {
+    Deployment program = deploy(missing(24, true));
+    fleet.scan("A", "d000", 10 * HOUR, "arrive");
+    replace(missing(12, true), 30 * HOUR);
+    replace(missing(13, true), 31 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactly("A v3");
+  }
+
+  @Test
+  void aLongerWindowNeedsNoOldRules() {
+    deploy(missing(12, true));
+    replace(missing(24, true), 30 * HOUR);
+
+    assertThat(now().startPoint().scope().predecessors()).isEmpty();
+  }
+
+  @Test
+  void aTableThatShortensAWaitLosesNoAlert() {
+    Deployment program =
+        deploy(
+            """
+            .decl o(parcel: symbol, at: time)
+            .output o
+            o(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, r), hours = strlen(r),
+                !{ scan{parcel: p, at: u}, t < u, u <= t + hours * 1h }.
+            """);
+    putRegion("ten  hours", HOUR);
+    fleet.scan("A", "d000", 15 * HOUR, "arrive");
+    putRegion("2h", 20 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactly("A v3");
+  }
+
+  private static String missing(int hours, boolean rowHasATime) {
+    return """
+        .decl o(parcel: symbol%s)
+        .output o
+        o(p%s) :- scan{parcel: p, at: t, status: "arrive"}, !{ scan{parcel: p, at: u}, t < u, u <= t + %dh }.
+        """
+        .formatted(rowHasATime ? ", at: time" : "", rowHasATime ? ", t" : "", hours);
+  }
+
+  private void putRegion(String name, long from) {
+    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", name))));
+    var request = new NewTable(rows, OptionalLong.of(from), "admin", 0, false);
+    var outcome = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    awaitDone(outcome);
+  }
+
   private Deployment deploy(String source) {
     var compiled =
         CompiledProgram.compile(
@@ -113,6 +187,10 @@ class VersionBoundariesTest {
     fleet
         .tally("t0")
         .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    awaitDone(outcome);
+  }
+
+  private void awaitDone(List<ReplaceOutcome> outcome) {
     fleet.world.runUntil(() -> !outcome.isEmpty(), 20_000);
     fleet.settle();
     assertThat(outcome).singleElement().isInstanceOf(ReplaceOutcome.Done.class);

@@ -51,6 +51,11 @@ final class ImpliedBounds {
     return constantsAbove(Linear.of(term)).anyMatch(bound -> bound <= limit);
   }
 
+  /** {@link Time#FOR_EVER} if none can be shown. */
+  long upperBound(Term term) {
+    return constantsAbove(Linear.of(term)).min().orElse(Time.FOR_EVER);
+  }
+
   /** The comparisons that hold each term at or above its bound. */
   static List<Literal> atLeast(List<? extends Term> terms, LowerBounds bounds) {
     var comparisons = new ArrayList<Literal>();

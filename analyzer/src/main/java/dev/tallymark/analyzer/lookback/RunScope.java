@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import java.util.stream.Stream;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -20,13 +21,18 @@ import java.util.regex.Pattern;
  *     the table that the run reads in its place
  * @param outputs the order of the outputs, if it is not that of the source. Answers are stored by
  *     the position of their output, so all versions of a program must have one order.
+ * @param predecessors the versions from which it {@linkplain Handover takes over} rows, latest first
  */
-public record RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
+public record RunScope(long until, SortedMap<String, String> tables, List<String> outputs, List<Predecessor> predecessors) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
   /** Neither an identifier nor a name that the planner makes up has this form. */
   private static final Pattern TABLE = Pattern.compile("([^@]+)@[0-9a-f]{16}");
+
+  public RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
+    this(until, tables, outputs, List.of());
+  }
 
   /** The name under which plans read one table of a static relation. */
   public static String tableName(String relation, long digest) {
@@ -50,7 +56,19 @@ public record RunScope(long until, SortedMap<String, String> tables, List<String
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs);
+    return new RunScope(time, tables, outputs, predecessors);
+  }
+
+  public RunScope after(List<Predecessor> earlier) {
+    return new RunScope(until, tables, outputs, earlier);
+  }
+
+  /** The names of the later tables that the run reads, for itself or for a predecessor. */
+  public List<String> allTables() {
+    return Stream.concat(Stream.of(tables), predecessors.stream().map(Predecessor::tables))
+        .flatMap(some -> some.values().stream())
+        .distinct()
+        .toList();
   }
 
   void write(Out out) {

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import java.util.List;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int HAS_SINCE = 1;
   private static final int HAS_SCOPE = 2;
+  private static final int HAS_PREDECESSORS = 4;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -50,19 +52,26 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
 
   public void write(Out out) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
-    out.signed(start).octet((since.isPresent() ? HAS_SINCE : 0) | (scoped ? HAS_SCOPE : 0));
+    boolean takesOver = !scope.predecessors().isEmpty();
+    out.signed(start).octet((since.isPresent() ? HAS_SINCE : 0) | (scoped ? HAS_SCOPE : 0) | (takesOver ? HAS_PREDECESSORS : 0));
     since.ifPresent(out::signed);
     if (scoped) {
       scope.write(out);
+    }
+    if (takesOver) {
+      out.list(scope.predecessors(), Predecessor::write);
     }
   }
 
   public static StartPoint read(In in) {
     long start = in.signed();
     int parts = in.octet();
+    OptionalLong since =
+        (parts & HAS_SINCE) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed());
+    RunScope scope = (parts & HAS_SCOPE) == 0 ? RunScope.WHOLE : RunScope.read(in);
     return new StartPoint(
         start,
-        (parts & HAS_SINCE) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed()),
-        (parts & HAS_SCOPE) == 0 ? RunScope.WHOLE : RunScope.read(in));
+        since,
+        (parts & HAS_PREDECESSORS) == 0 ? scope : scope.after(List.copyOf(in.list(Predecessor::read))));
   }
 }

@@ -51,6 +51,14 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
   }
 
+  /** For a version that may have predecessors, under earlier revisions of the schema. */
+  public static Result<CompiledProgram> compile(
+      Genesis genesis, Layout.Fleet layout, Source source, StartPoint startPoint) {
+    return Compiler.compile(
+            genesis.schema(), source, layout, startPoint, old -> genesis.atRevision(old).schema())
+        .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
+  }
+
   /** This build's plan for a deployed program and a start point, unless its compiler refuses. */
   public static Optional<CompiledProgram> compile(
       Deployment program, Genesis genesis, StartPoint startPoint) {

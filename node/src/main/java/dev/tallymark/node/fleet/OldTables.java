@@ -80,7 +80,7 @@ public final class OldTables {
   static Set<String> readByRuns(Fleet fleet) {
     return fleet.programs().values().stream()
         .flatMap(Deployment::runs)
-        .flatMap(run -> run.startPoint().scope().tables().values().stream())
+        .flatMap(run -> run.startPoint().scope().allTables().stream())
         .collect(toSet());
   }
 

@@ -134,7 +134,7 @@ final class VersionChanges {
                       _ ->
                           !fleet
                               .revisions()
-                              .hasDroppedAny(run.startPoint().scope().tables().values()))
+                              .hasDroppedAny(run.startPoint().scope().allTables()))
                   .map(_ -> run.withId(ids.incrementAndGet(), reign))
               : running.stream()
                   .filter(held -> held.id() == run.id())

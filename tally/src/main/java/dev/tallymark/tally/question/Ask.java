@@ -2,6 +2,8 @@ package dev.tallymark.tally.question;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.QuestionPlan;
@@ -58,6 +60,9 @@ public final class Ask {
 
   /** The times at which a table that it reads was replaced. */
   private final TreeSet<Long> changes = new TreeSet<>();
+
+  /** The periods that have been asked. */
+  private final List<Predecessor> ended = new ArrayList<>();
 
   private final Set<Identity> given = new HashSet<>();
   private final SortedMap<String, Integer> guesses;
@@ -149,6 +154,7 @@ public final class Ask {
     if (reached >= through) {
       return new Question.Batch(answers, batch.state());
     }
+    ended.add(new Predecessor("", 0, revisions.tablesAfter(reached - 1, statics), reached));
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
@@ -166,7 +172,8 @@ public final class Ask {
         new RunScope(
             Math.max(period.until(), -LookBack.LAST_CLOCK - 1),
             revisions.tablesAfter(from.start(), statics),
-            List.of());
+            List.of(),
+            Predecessor.latestOf(ended));
     var startPoint = new StartPoint(from.start(), from.since(), scope);
     return caller.accept(
         source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));

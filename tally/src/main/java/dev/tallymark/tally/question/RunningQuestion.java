@@ -25,7 +25,7 @@ public final class RunningQuestion {
     Change.AddProgram change =
         new Change.AddProgram("", source, Time.NEVER, false, caller.author()).with(plan.compiled());
     requireFacts(caller, change.since());
-    if (caller.fleet().revisions().hasDroppedAny(change.startPoint().scope().tables().values())) {
+    if (caller.fleet().revisions().hasDroppedAny(change.startPoint().scope().allTables())) {
       throw new QuestionFailed(
           QuestionFailed.Kind.EXPIRED,
           "A table that this question reads has expired with the facts of its time.");

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ExactStamps;
@@ -166,7 +167,7 @@ final class RunPlanner {
               .filter(run -> mayGoOn(run, period, from))
               .findFirst()
               .<Verdict>map(run -> new Draft(run.forDepots().withTenure(period.tenure())))
-              .orElseGet(() -> newRun(program, period, from, fleet));
+              .orElseGet(() -> newRun(program, timeline, period, from, fleet));
       if (!(verdict instanceof Draft(Deployment run))) {
         return verdict;
       }
@@ -185,18 +186,17 @@ final class RunPlanner {
     return run.tenure().version() == period.tenure().version()
         && run.startPoint().start() <= from
         && (run.tenure().equals(period.tenure())
-            || traitsOf(period.version()).filter(Traits::exactStamps).isPresent());
+            || (run.startPoint().scope().predecessors().isEmpty() && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()));
   }
 
-  private Verdict newRun(Deployment program, Timeline.Period period, long from, Fleet fleet) {
+  private Verdict newRun(Deployment program, Timeline timeline, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
-    var scope = new RunScope(period.tenure().until(), version.tables(), outputOrder(program));
+    var scope = new RunScope(period.tenure().until(), version.tables(), outputOrder(program), predecessors(program, timeline, period));
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
     Result<CompiledProgram> result =
-        bounded(
-            source, () -> CompiledProgram.compile(schemaOf(version), layout, source, startPoint));
+        bounded(source, STEPS * (1 + scope.predecessors().size()), () -> CompiledProgram.compile(genesis.atRevision(version.schemaRevision()), layout, source, startPoint));
     boolean ends = period.tenure().until() != Time.FOR_EVER;
     String subject =
         ends
@@ -212,11 +212,14 @@ final class RunPlanner {
                   .map(it -> ": " + it.message())
                   .orElse(""));
     }
-    if (fleet.revisions().hasDroppedAny(version.tables().values())) {
+    if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
       return new Failure(
           subject + ", and a table of that time has expired with its facts. Give a later `start`");
     }
     long since = compiled.lookBack().earliest();
+    if (!compiled.lookBack().startPoint().scope().predecessors().isEmpty()) {
+      subject += ", beside the earlier rules for the rows that those were still waiting on";
+    }
     if (!fleet.retention().hasAllSince(since)) {
       return new Failure(
           "%s, which reads the facts from %s on, but those up to %d have expired"
@@ -242,6 +245,21 @@ final class RunPlanner {
             .withTenure(period.tenure()));
   }
 
+  /** The earlier versions that may have ended while they were waiting on a row. */
+  private static List<Predecessor> predecessors(Deployment program, Timeline timeline, Timeline.Period period) {
+    ProgramVersion version = period.version();
+    var earlier = new ArrayList<Predecessor>();
+    for (Timeline.Period one : timeline.periods()) {
+      ProgramVersion old = one.version();
+      long until = one.tenure().until();
+      if (program.requestedStart().start() < until && until <= period.tenure().from()) {
+        boolean same = old.source().equals(version.source()) && old.schemaRevision() == version.schemaRevision();
+        earlier.add(new Predecessor(same ? "" : old.source(), old.schemaRevision(), old.tables(), until));
+      }
+    }
+    return Predecessor.latestOf(earlier);
+  }
+
   private List<String> outputOrder(Deployment program) {
     List<String> order = program.startPoint().scope().outputs();
     return order.isEmpty()
@@ -256,10 +274,7 @@ final class RunPlanner {
     }
     var source = new Source("program", version.source());
     Optional<Traits> found =
-        bounded(
-                source,
-                () ->
-                    Language.check(schemaOf(version), source)
+        bounded(source, STEPS, () -> Language.check(schemaOf(version), source)
                         .then(Analyzer::analyze)
                         .then(analysis -> Result.of(traitsOf(analysis), List.of())))
             .value();
@@ -280,9 +295,9 @@ final class RunPlanner {
   }
 
   /** A program that breaks the compiler breaks only its own request. */
-  private static <T> Result<T> bounded(Source source, Supplier<Result<T>> work) {
+  private static <T> Result<T> bounded(Source source, long steps, Supplier<Result<T>> work) {
     try {
-      return new CompileBudget(STEPS, () -> {}).limit(source, work);
+      return new CompileBudget(steps, () -> {}).limit(source, work);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", source.name(), bug);
       return Result.refused(List.of());
