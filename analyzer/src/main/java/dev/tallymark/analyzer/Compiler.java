@@ -185,7 +185,7 @@ public final class Compiler {
     Optional<Analysis> analyzed =
         restricted.program().equals(whole.program())
             ? Optional.of(whole)
-            : Analyzer.analyzeGuarded(restricted.program()).value();
+            : Analyzer.analyzeGuarded(restricted.program()).value().filter(guarded -> thresholds(guarded) == thresholds(whole));
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->
@@ -194,5 +194,13 @@ public final class Compiler {
                         plan ->
                             Result.of(
                                 new Compiled(analysis, plan, restricted.lookBack()), List.of())));
+  }
+
+  /**
+   * A guard can rule out an overflow, and so let an aggregate stream that would have waited. Its
+   * rows would then have other stamps than in the run before.
+   */
+  private static long thresholds(Analysis analysis) {
+    return analysis.points().stream().filter(Analysis.Streams.class::isInstance).count();
   }
 }

@@ -64,6 +64,13 @@ class SplitByTimeTest {
     run(100, seed -> RandomCases.around(IndirectNegations.of(new SplittableRandom(seed)), seed));
   }
 
+  /** The guard of its look-back rules out an overflow, which would let its maximum stream. */
+  @Test
+  void aGuardDoesNotChangeWhatAnAggregateWaitsFor() {
+    check(RandomCases.extreme(1037), 1037);
+    assertThat(failures).isEmpty();
+  }
+
   private void run(int usually, LongFunction<Case> cases) {
     try (var pool = new ForkJoinPool(Math.min(3, Runtime.getRuntime().availableProcessors()))) {
       pool.submit(() -> Campaign.seeds(usually).parallel().forEach(s -> check(cases.apply(s), s)))

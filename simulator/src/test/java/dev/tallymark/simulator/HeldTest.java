@@ -62,8 +62,31 @@ class HeldTest {
       assertThat(fleet.answers("t0", program))
           .as(program.name())
           .containsExactlyInAnyOrderElementsOf(expected.get(program));
-      assertThat(held(fleet, program)).isEmpty();
+      assertThat(held(fleet, program, false)).isEmpty();
     }
+  }
+
+  @Test
+  void aCountThatLacksADepotsShareIsNotCalledComplete() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment hourly =
+        fleet.deploy(
+            "hourly",
+            """
+            .decl o(hour: time, scans: number)
+            .output o
+            o(w, n) :- scan{at: t}, w = bucket(t, 1h), n = count : { scan{at: u}, bucket(u, 1h) = w }.
+            """);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.scans(List.of("B", "C"), "d001", HOUR, "arrive");
+    fleet.close(3 * HOUR, "d000");
+    fleet.settle();
+
+    var replies = new ArrayList<Optional<Tally.Held>>();
+    fleet.tally("t1").call(node -> node.held(hourly, replies::add));
+    fleet.settle();
+
+    assertThat(replies.getFirst().orElseThrow().complete()).isFalse();
   }
 
   @Test
@@ -85,11 +108,17 @@ class HeldTest {
   }
 
   private static List<Tally.HeldRow> held(ScriptedFleet fleet, Deployment program) {
+    return held(fleet, program, true);
+  }
+
+  private static List<Tally.HeldRow> held(ScriptedFleet fleet, Deployment program, boolean someDepotIsBehind) {
     var replies = new ArrayList<Optional<Tally.Held>>();
     fleet.tally("t1").call(node -> node.held(program, replies::add));
     fleet.settle();
     Tally.Held held = replies.getFirst().orElseThrow();
-    assertThat(held.complete()).isTrue();
+    // Of these programs, only one leaves a decision to the depots.
+    boolean decidesAtDepots = program.name().equals("page_once");
+    assertThat(held.complete()).as(program.name()).isEqualTo(!(decidesAtDepots && someDepotIsBehind));
     assertThat(held.rows()).allSatisfy(row -> assertThat(row.awaits()).containsExactly("d002"));
     return held.rows();
   }

@@ -1,9 +1,12 @@
 package dev.tallymark.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.Topic;
@@ -197,6 +200,56 @@ class QuestionsTest {
     Explanation lost = why(missing, "lost");
     assertThat(lost.verdict()).isEqualTo(Verdict.DERIVED);
     assertThat(lost.facts()).hasSize(1);
+  }
+
+  @Test
+  void aRefutedCandidateDoesNotSpeakForThoseAtASilentDepot() {
+    Deployment missing = deploy("missing");
+    scan("P", "d000", HOUR, "arrive");
+    scan("P", "d000", 2 * HOUR, "delivered");
+    scan("P", "d002", 3 * HOUR, "arrive");
+    fleet.closeAll(4 * HOUR, ALL);
+    fleet.world.run(5_000);
+    fleet.world.network().isolate(ScriptedFleet.site("d002"));
+
+    assertThat(why(missing, "P").verdict()).isEqualTo(Verdict.WAITING);
+    assertThat(why(missing, "P").awaits()).containsExactly("d002");
+  }
+
+  @Test
+  void aRowIsNotRefutedByRulesThatAreStillToCome() {
+    String source = ScriptedFleet.example("missing");
+    Deployment first = fleet.deploy("missing", source.replace("24h }", "2h }"), StartPoint.BEGINNING);
+    var next = new NewSource("missing", first.origin(), source, 0, LocalWork.AT_DEPOTS, OptionalLong.of(100 * HOUR), "ann", 0);
+    fleet.world.run(5_000);
+    fleet.<ReplaceOutcome>await(
+        (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
+    scan("P", "d000", HOUR, "arrive");
+    scan("P", "d000", 5 * HOUR, "delivered");
+
+    Explanation explanation = why(requireNonNull(fleet.catalog.fleet().programs().get("missing")), "P");
+
+    assertThat(explanation.verdict()).isEqualTo(Verdict.WAITING);
+    assertThat(explanation.version()).isEqualTo(1);
+  }
+
+  @Test
+  void theNextTickDoesNotSpeakForAllLaterOnes() {
+    String source =
+        """
+        .decl idle(depot: symbol, hour: time)
+        .output idle
+        idle(d, w) :- region(d, _), tick(1h, w), !{ scan{depot: d, at: t}, w <= t, t < w + 1h }.
+        """;
+    Deployment idle = fleet.deploy("idle", source, StartPoint.BEGINNING);
+    scan("P", "d000", 1, "arrive");
+    scan("P", "d000", HOUR, "arrive");
+    fleet.closeAll(10, ALL);
+
+    assertThatThrownBy(() -> fleet.why(idle, "idle", Map.of("depot", "d000")))
+        .hasMessageContaining("Give more of its columns");
+    assertThat(fleet.why(idle, "idle", Map.of("depot", "d000", "hour", HOUR)).verdict())
+        .isEqualTo(Verdict.REFUTED);
   }
 
   @Test

@@ -145,6 +145,35 @@ class VersionBoundariesTest {
     assertThat(rowsAt("t0", program)).containsExactly("A v3");
   }
 
+  @Test
+  void aRowBearsTheEarliestVersionThatDerivesItHoweverLateThatComes() {
+    String rules = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
+    Deployment program = deploy(rules.formatted("x"));
+    replace(rules.formatted("y"), 1000);
+    fleet.scan("A", "d000", 5000, "arrive");
+    fleet.world.run(10_000);
+    fleet.scan("A", "d001", 200, "arrive");
+    fleet.close(9000, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactly("A v1");
+    assertThat(rowsAt("t1", program)).containsExactly("A v1");
+  }
+
+  @Test
+  void aWindowMayGrowOnlyFromATimeAtWhichItReachesNoExpiredAnswer() {
+    Deployment program = deploy(missing(24, true));
+    fleet.catalog.apply(new Change.Retain(OptionalLong.empty(), OptionalLong.of(12 * HOUR)));
+    fleet.scan("expired", "d000", HOUR, "arrive");
+    fleet.scan("new", "d000", 20 * HOUR, "arrive");
+    fleet.close(40 * HOUR, "d000", "d001");
+    fleet.world.run(40_000);
+
+    assertThat(tryToReplace(missing(48, true), 40 * HOUR).toString()).contains("would come twice");
+    replace(missing(48, true), 52 * HOUR);
+    fleet.close(53 * HOUR, "d000", "d001");
+    assertThat(rowsAt("t0", program)).containsExactly("new v1");
+  }
+
   private static String missing(int hours, boolean rowHasATime) {
     return """
         .decl o(parcel: symbol%s)
@@ -161,7 +190,7 @@ class VersionBoundariesTest {
     fleet
         .tally("t0")
         .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
-    awaitDone(outcome);
+    assertThat(finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
   }
 
   private Deployment deploy(String source) {
@@ -180,6 +209,10 @@ class VersionBoundariesTest {
   }
 
   private void replace(String text, long at) {
+    assertThat(tryToReplace(text, at)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome tryToReplace(String text, long at) {
     var request =
         new NewSource(
             "alerts", now().origin(), text, 0, LocalWork.AT_DEPOTS, OptionalLong.of(at), "ann", 0);
@@ -187,13 +220,13 @@ class VersionBoundariesTest {
     fleet
         .tally("t0")
         .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
-    awaitDone(outcome);
+    return finish(outcome);
   }
 
-  private void awaitDone(List<ReplaceOutcome> outcome) {
+  private ReplaceOutcome finish(List<ReplaceOutcome> outcome) {
     fleet.world.runUntil(() -> !outcome.isEmpty(), 20_000);
     fleet.settle();
-    assertThat(outcome).singleElement().isInstanceOf(ReplaceOutcome.Done.class);
+    return outcome.getFirst();
   }
 
   /** The first column of each answer, and its version. */

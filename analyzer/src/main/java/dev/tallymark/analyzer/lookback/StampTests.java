@@ -61,21 +61,40 @@ final class StampTests {
 
   /** Holds if the least of the times is after the limit. With no time, it always holds. */
   static Literal later(List<Term> times, long limit) {
-    return compared(times, Literal.Operator.GREATER, limit);
+    return compared(least(times), Literal.Operator.GREATER, limit);
   }
 
   static Literal noLater(List<Term> times, long limit) {
-    return compared(times, Literal.Operator.LESS_OR_EQUAL, limit);
+    return compared(least(times), Literal.Operator.LESS_OR_EQUAL, limit);
   }
 
-  private static Literal compared(List<Term> times, Literal.Operator operator, long limit) {
+  /** Holds if {@link #later(List, long)} does for any of the lists. */
+  static Literal anyLater(List<List<Term>> lists, long limit) {
+    return compared(greatest(lists), Literal.Operator.GREATER, limit);
+  }
+
+  private static Term greatest(List<List<Term>> lists) {
+    int half = lists.size() / 2;
+    if (half == 0) {
+      return least(lists.getFirst());
+    }
+    List<Term> halves =
+        List.of(greatest(lists.subList(0, half)), greatest(lists.subList(half, lists.size())));
+    return new Term.Call(Functor.MAX, halves, Type.TIME);
+  }
+
+  private static Term least(List<Term> times) {
     Term least =
         times.stream()
             .reduce((a, b) -> new Term.Call(Functor.MIN, List.of(a, b), Type.TIME))
             .orElse(new Term.Numeric(Time.FOR_EVER, Type.TIME));
+    return new Term.Call(Functor.WAIT_TIME, List.of(least), Type.TIME);
+  }
+
+  private static Literal compared(Term time, Literal.Operator operator, long limit) {
     return new Literal.Comparison(
         operator,
-        new Term.Call(Functor.WAIT_TIME, List.of(least), Type.TIME),
+        time,
         new Term.Numeric(limit, Type.TIME),
         Span.NOWHERE);
   }

@@ -34,6 +34,9 @@ import java.util.stream.Stream;
  * <i>later part</i>, with one rule for each subgoal that can be the later one.
  */
 public final class StartGuards {
+  /** A test of one clock can be made at the depots, but each takes a copy of the rule. */
+  private static final int MAX_SEPARATE_TESTS = 3;
+
   private static final String LATER = "/later";
   private static final String TIMELESS = "/timeless";
   private static final String WHOLE = "/whole";
@@ -118,7 +121,12 @@ public final class StartGuards {
   private List<List<Literal>> laterCases(List<Literal> body) {
     List<Lateness> direct = latest(body, directWays(body));
     var cases = new LinkedHashSet<List<Literal>>();
-    direct.forEach(way -> cases.add(concat(body, way.test)));
+    List<List<Term>> sure = direct.stream().filter(Lateness::sure).map(Lateness::times).toList();
+    boolean together = sure.size() > MAX_SEPARATE_TESTS;
+    if (together) {
+      cases.add(concat(body, List.of(StampTests.anyLater(sure, start))));
+    }
+    direct.stream().filter(way -> !(together && way.sure)).forEach(way -> cases.add(concat(body, way.test)));
     for (int i = 0; i < body.size(); i++) {
       if (needs.timeless(body.get(i))) {
         continue;

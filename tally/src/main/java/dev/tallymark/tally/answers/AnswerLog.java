@@ -34,7 +34,12 @@ final class AnswerLog {
   record Stored(long position, Relation relation, Tuple tuple, int version) {}
 
   /** The same, without a need for the plan. */
-  record Entry(long position, int output, Tuple tuple, int version) {}
+  record Entry(long position, int output, Tuple tuple, int version) {
+    static Entry read(long position, byte[] stored) {
+      var in = new In(stored);
+      return new Entry(position, in.index(), Tuple.read(in), in.hasMore() ? in.index() : 1);
+    }
+  }
 
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -52,6 +57,7 @@ final class AnswerLog {
   private final Disk disk;
   private final long origin;
   private Supplier<Planned> plan;
+  private Supplier<List<Planned>> earlierPlans = List::of;
   private final long name;
 
   private final Tail tail;
@@ -158,6 +164,11 @@ final class AnswerLog {
     saveIfResumed();
   }
 
+  /** The earlier versions that still run, and so could derive an expired answer again. */
+  void runsBeside(Supplier<List<Planned>> theirPlans) {
+    earlierPlans = theirPlans;
+  }
+
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
   boolean add(int output, Tuple tuple, int ofVersion) {
     return !hasExpired(tuple.stamp()) && offer(output, tuple, ofVersion);
@@ -236,9 +247,12 @@ final class AnswerLog {
   private void erase(List<Entry> expired) {
     tail.write();
     var batch = new Batch();
-    var lastChance = new LastChance(planned().plan());
+    List<LastChance> chances =
+        Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
+            .map(one -> new LastChance(one.plan()))
+            .toList();
     for (Entry entry : expired) {
-      long last = lastChance.of(entry.output, entry.tuple.values());
+      long last = chances.stream().mapToLong(one -> one.of(entry.output, entry.tuple.values())).max().orElseThrow();
       if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
         Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
         batch.delete(keyAt(entry.position)).put(tombstone.toBytes(), new byte[0]);
@@ -252,13 +266,17 @@ final class AnswerLog {
   private boolean offer(int output, Tuple tuple, int ofVersion) {
     // A version that has given an answer from its tables alone must be in force for some time.
     long begins = tuple.stamp() == Time.NEVER ? starts.firstInstant(ofVersion) : Time.FOR_EVER;
-    return tail.offer(
+    boolean isNew = tail.offer(
         identityOf(output, tuple),
         output,
         planned().plan().outputs().get(output),
         tuple,
         ofVersion,
         begins == Time.FOR_EVER ? tuple.stamp() : begins);
+    if (!isNew && ofVersion < version) {
+      tail.preferEarlier(identityOf(output, tuple), output, tuple, ofVersion);
+    }
+    return isNew;
   }
 
   /**
@@ -352,9 +370,8 @@ final class AnswerLog {
     List<Disk.Item> stored =
         from < written ? disk.scan(keyAt(from), keyAt(written), max, BYTES_A_READ) : List.of();
     for (Disk.Item item : stored) {
-      var in = new In(item.value());
       long position = ByteBuffer.wrap(item.key()).getLong(item.key().length - Long.BYTES);
-      entries.add(new Entry(position, in.index(), Tuple.read(in), in.hasMore() ? in.index() : 1));
+      entries.add(Entry.read(position, item.value()));
     }
     return entries.isEmpty()
         ? tail.entries(Math.max(from, written), to, max, BYTES_A_READ)

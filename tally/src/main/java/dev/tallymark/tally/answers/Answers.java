@@ -183,6 +183,15 @@ public final class Answers {
         || run.id() <= in(run.priority()).lostThrough();
   }
 
+  /** How far the program's answers may have expired at any node, if none has a later progress. */
+  public long mayHaveExpired(Deployment program, long progress) {
+    long here = byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
+    OptionalLong kept = keptMillis();
+    return kept.isEmpty() || progress <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
+        ? here
+        : Math.max(here, progress - kept.getAsLong());
+  }
+
   public long count(Deployment program) {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.length() : 0;
   }
@@ -246,6 +255,7 @@ public final class Answers {
     }
     if (changed) {
       log.runsAs(program, () -> plans.apply(program));
+      log.runsBeside(() -> program.earlierRuns().stream().map(plans).toList());
       log.setSuspended(
           runs.stream().flatMap(run -> in(run.priority()).stopped(run.id()).stream()).findFirst());
       log.setLane(program.priority());

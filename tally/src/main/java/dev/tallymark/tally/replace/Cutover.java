@@ -161,11 +161,13 @@ final class Cutover {
     for (Deployment program : programs) {
       List<Deployment> runs = program.versionRuns();
       long saved = replies.of(subjects.size(), LogMark::progress).min().orElseThrow();
+      long furthest = replies.of(subjects.size(), LogMark::progress).max().orElseThrow();
       subjects.add(
           new Revision.Subject(
               program,
               runs.stream().filter(run -> !context.answers.hasStopped(run)).toList(),
-              Math.max(saved, runs.getFirst().resumedFrom())));
+              Math.max(saved, runs.getFirst().resumedFrom()),
+context.answers.mayHaveExpired(program, furthest)));
     }
     Fleet basis = fleet;
     context.workers.map(

@@ -94,6 +94,10 @@ public record NewSource(
     Set<String> reads = planner.reads(version(last, time, Collections.emptySortedMap()));
     ProgramVersion next = version(last, time, fleet.revisions().tablesAfter(time, reads));
 
+    if (planner.repeatsExpiredAnswers(program, next, subject.expiredThrough()).orElse(null)
+        instanceof RunPlanner.Failure failure) {
+      return failure;
+    }
     StartPoint asked = program.requestedStart();
     var widened = new StartPoint(Math.min(asked.start(), time), asked.since());
     return planner.plan(

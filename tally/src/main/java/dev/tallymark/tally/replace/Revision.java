@@ -44,6 +44,7 @@ interface Revision {
    *
    * @param healthy its runs that may go on
    * @param covered a progress that every tally node has saved, or that the runs go on from
+   * @param expiredThrough its answers up to this time may have expired
    */
-  record Subject(Deployment program, List<Deployment> healthy, long covered) {}
+  record Subject(Deployment program, List<Deployment> healthy, long covered, long expiredThrough) {}
 }

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.ExpiredAnswers;
+import java.util.HashSet;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
@@ -144,6 +146,38 @@ final class RunPlanner {
       }
     }
     return planRuns(program, timeline, chosen, running, start, fleet);
+  }
+
+  /** Why the program cannot have this next version, if that could give an expired answer again. */
+  Optional<Failure> repeatsExpiredAnswers(Deployment program, ProgramVersion next, long expiredThrough) {
+    long start = program.requestedStart().start();
+    var judged = new HashSet<>(Set.of(next.source()));
+    for (Timeline.Period period : new Timeline(program.history()).periods().reversed()) {
+      ProgramVersion old = period.version();
+      long forgotten = Math.min(expiredThrough, period.tenure().until());
+      if (Math.max(start, old.from()) < forgotten
+          && judged.add(old.source())
+          && analysisOf(old).orElse(null) instanceof Analysis before
+          && analysisOf(next).orElse(null) instanceof Analysis after
+          && bounded(
+                  new Source(program.name(), next.source()),
+                  STEPS,
+                  () -> Result.of(ExpiredAnswers.mayComeAgain(before, forgotten, after, next.from()), List.of()))
+              .value()
+              .orElse(true)) {
+        return Optional.of(
+            new Failure(
+                ("the new rules could derive again what version %d gave up to %d, but those answers"
+                        + " have expired, so they would come twice. Give a later `start`")
+                    .formatted(old.number(), forgotten)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Analysis> analysisOf(ProgramVersion version) {
+    var source = new Source("program", version.source());
+    return bounded(source, STEPS, () -> Language.check(schemaOf(version), source).then(Analyzer::analyze)).value();
   }
 
   private static List<Timeline.Period> owing(Timeline timeline, long start) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -117,7 +118,19 @@ final class Previewer {
       // Only the copy has failed, and an analyst's question must not end the node.
       LOG.warn("a preview of {} failed: {}", planned.program().name(), e);
     }
-    return new Preview(closes, sent.tuples, complete);
+    return new Preview(closes, sent.tuples, complete && !lacksADepotsShare(planned, real, wished));
+  }
+
+  /** What a depot decides or counts by itself stays there until that depot has closed. */
+  private static boolean lacksADepotsShare(Planned planned, Cut real, Cut wished) {
+    return planned.plan().stages().getFirst().strata().stream()
+            .flatMap(List::stream)
+            .anyMatch(Step.Decide.class::isInstance)
+        && planned.streams().stream()
+            .anyMatch(
+                stream ->
+                    real.roster().names().stream()
+                        .anyMatch(depot -> real.through(stream, depot) < wished.through(stream, depot)));
   }
 
   private boolean finish(Engine copy, Collector sent, long start) {

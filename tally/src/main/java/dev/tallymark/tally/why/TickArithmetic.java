@@ -28,6 +28,7 @@ final class TickArithmetic {
   private final long first;
   private final long horizon;
   private boolean truncated;
+  private boolean leavesOutLater;
 
   /** Ticks hold from {@code first} through {@code horizon}. */
   TickArithmetic(Subject subject, long first, long horizon) {
@@ -51,6 +52,11 @@ final class TickArithmetic {
     return truncated;
   }
 
+  /** Whether only the next tick has stood for all that are still to come. */
+  boolean leavesOutLaterTicks() {
+    return leavesOutLater;
+  }
+
   private List<Literal> replace(List<Literal> body, boolean future) {
     var rest = new ArrayList<>(body);
     rest.removeIf(subject::isTick);
@@ -72,6 +78,7 @@ final class TickArithmetic {
   private Literal range(Term.Variable time, long period, boolean future) {
     long from = Math.ceilDiv(first, period);
     long to = Math.floorDiv(horizon, period) + (future ? 2 : 1);
+    leavesOutLater |= future;
     truncated |= to - from > MAX_TICKS;
     return new Literal.Range(
         time,

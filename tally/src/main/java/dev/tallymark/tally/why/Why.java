@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -46,6 +47,9 @@ public final class Why {
   private final TreeSet<String> unreachable = new TreeSet<>();
   private StartPoint covered;
 
+  /** The stamp of the row, if a probe of this version has derived it. */
+  private long derivedAt = Time.NEVER;
+
   public Why(Caller caller, Deployment deployment) {
     this(caller, deployment, deployment.history().getLast());
   }
@@ -87,7 +91,7 @@ public final class Why {
     boolean replaced = version.from() != Time.NEVER;
     List<List<Term>> answers = log.find(replaced ? Long.MAX_VALUE : QUICK_SEARCH, MAX_ANSWERS + 1);
     if (answers.isEmpty()) {
-      return probe(output, row, log);
+      return probeEachVersion(output, row, log);
     }
     return deployment.fullHistory(fleet.revisions()).stream()
         .filter(other -> other.number() == log.version())
@@ -95,6 +99,35 @@ public final class Why {
         .map(other -> other.equals(version) ? this : new Why(caller, deployment, other))
         .map(why -> why.derived(output, answers, new ProofTree(why.subject, why.ticks())))
         .orElseGet(() -> byAForgottenVersion(output, answers, log.version()));
+  }
+
+  /** A row is ruled out only if every version that has yet to reach its end rules it out. */
+  private Explanation probeEachVersion(Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
+    Explanation newest = probe(output, row, log);
+    if (!isRuledOut(newest)) {
+      return newest;
+    }
+    for (Timeline.Period period : new Timeline(deployment.fullHistory(fleet.revisions())).periods()) {
+      long end = period.tenure().until();
+      if (end != Time.FOR_EVER && Math.max(log.progress(), deployment.requestedStart().start()) < end) {
+        var earlier = new Why(caller, deployment, period.version());
+        Explanation found = earlier.probe(output, row, log);
+        if (earlier.derivedAt > end) {
+          throw new QuestionFailed(
+              QuestionFailed.Kind.UNAVAILABLE,
+              "Version %d derives this row, but perhaps only after its end at %d. Ask again when `progress` has passed that."
+                  .formatted(period.version().number(), end));
+        }
+        if (!isRuledOut(found)) {
+          return found;
+        }
+      }
+    }
+    return newest;
+  }
+
+  private static boolean isRuledOut(Explanation explanation) {
+    return explanation.verdict() == Verdict.REFUTED || explanation.verdict() == Verdict.NO_CANDIDATE;
   }
 
   private Explanation probe(Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
@@ -115,6 +148,7 @@ public final class Why {
         return new Why(caller, deployment, versionAt(probe.stamp(outcome.rows())))
             .probe(output, row, log);
       }
+      derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
       if (answers.isEmpty()) {
         DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
         covered = outcome.covered();
@@ -122,7 +156,11 @@ public final class Why {
         answers = hasSeenAllFacts() ? List.of() : log.find(Long.MAX_VALUE, 1);
         if (answers.isEmpty()) {
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
-          return absent(probe, fates, log.progress(), tree, ticks);
+          Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
+          if (isRuledOut(absent) && ticks.leavesOutLaterTicks() && !namesATime(row)) {
+            throw tooMany("ticks");
+          }
+          return absent;
         }
       }
     } catch (QuestionFailed failed) {
@@ -202,11 +240,12 @@ public final class Why {
     if (ticks.isTruncated()) {
       throw tooMany("ticks");
     }
-    if (!fates.isEmpty()) {
-      return grown(Verdict.REFUTED, fates, MAX_CANDIDATES, tree::candidate, List.of(), tree);
-    }
-    // A silent depot may hold the very candidate that is being asked about.
+    // A silent depot may hold the very candidate that is being asked about, or one more.
     List<String> awaits = probe.possibleOwners(List.copyOf(unreachable));
+    if (!fates.isEmpty()) {
+      Verdict verdict = awaits.isEmpty() ? Verdict.REFUTED : Verdict.WAITING;
+      return grown(verdict, fates, MAX_CANDIDATES, tree::candidate, awaits, tree);
+    }
     Verdict verdict = awaits.isEmpty() ? Verdict.NO_CANDIDATE : Verdict.WAITING;
     return new Explanation(
         verdict, version.number(), List.of(), false, awaits, List.copyOf(unreachable), covered);

@@ -1,0 +1,16 @@
+# W11: the order of arrival showed around a replacement
+
+**How it showed.** Of two like parcels, one was an answer of the new version. A row had `version` 2 at one node and 1 at another, for good. An expired row came again from a version with a longer window.
+
+| cause | fix |
+| --- | --- |
+| A row kept the stamp of its first derivation | [W1](w1-a-withheld-derivation-hid-a-later-one.md) |
+| A log kept the first version to arrive, and waited only two seconds for an earlier one | When an earlier version derives the row too, its answer takes the same place in the log. So all nodes end with the earliest version |
+| A node forgets an expired row once the newest rules cannot derive it again | It now goes by every version that still runs. A replacement whose rules could reach rows that are forgotten gets 422, and a later `start` avoids that |
+
+**Tests.** `VersionBoundariesTest`.
+
+**Cost.** The refusal, which is met only where a window grows by more than answers are kept. The identity of a later version's answer now stores its position. While a replacement is pending, each repeat from the old version costs a read.
+
+**What is left.** A subscriber who reads a row with no time before the earlier version has derived it sees the later number. Only waiting for every depot to close `T` could rule that out, since "the old version did not derive it" is a negation.
+Then one silent depot would stop a program that streams, which we judge worse. The row is true of both versions.
