@@ -376,6 +376,21 @@ class QuestionsTest {
   }
 
   @Test
+  void aQuestionThatATableOvertakesEnds() {
+    String source =
+        ".decl at(region: symbol, at: time) .output at at(r, t) :- scan{depot: d, at: t}, region(d, r).";
+    Ask waiting = fleet.start(source, Optional.empty(), OptionalLong.of(5 * HOUR));
+    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", "south"))));
+    var table = new NewTable(rows, OptionalLong.of(3 * HOUR), "admin", 0, false);
+    fleet.<ReplaceOutcome>await(
+        (node, done) -> node.tally().replacements().replace(node.catalog(), table, done));
+    scan("P", "d000", 4 * HOUR, "arrive");
+    fleet.closeAll(5 * HOUR, ALL);
+
+    assertThatThrownBy(() -> fleet.finish(waiting)).hasMessageContaining("got a new table");
+  }
+
+  @Test
   void eachAnswerSeesTheTableOfItsOwnTime() {
     String source =
         ".decl at(region: symbol, at: time) .output at at(r, t) :- scan{depot: d, at: t}, region(d, r).";
