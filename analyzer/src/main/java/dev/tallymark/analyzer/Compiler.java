@@ -1,16 +1,14 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.lookback.Predecessor;
-import dev.tallymark.analyzer.lookback.Handover;
-import java.util.function.IntFunction;
-import java.util.function.Function;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.Handover;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
@@ -26,6 +24,8 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
@@ -60,7 +60,11 @@ public final class Compiler {
    * The result's start point names only those predecessors that the plan needs.
    */
   public static Result<Compiled> compile(
-      Schema schema, Source source, Layout layout, StartPoint startPoint, IntFunction<Schema> revisions) {
+      Schema schema,
+      Source source,
+      Layout layout,
+      StartPoint startPoint,
+      IntFunction<Schema> revisions) {
     return Language.check(schema, source)
         .then(
             program ->
@@ -71,7 +75,8 @@ public final class Compiler {
                         one.source().isEmpty()
                             ? Result.of(program, List.of())
                             : Language.check(
-                                revisions.apply(one.schemaRevision()), new Source(source.name(), one.source()))))
+                                revisions.apply(one.schemaRevision()),
+                                new Source(source.name(), one.source()))))
         .then(run -> plan(run.analysis, layout, run.startPoint));
   }
 
@@ -93,7 +98,8 @@ public final class Compiler {
           .value()
           .ifPresent(old -> handover.add(one, old));
     }
-    var narrowed = new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
+    var narrowed =
+        new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
     return (handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program()))
         .then(analysis -> Result.of(new Run(analysis, narrowed), List.of()));
   }
@@ -185,7 +191,9 @@ public final class Compiler {
     Optional<Analysis> analyzed =
         restricted.program().equals(whole.program())
             ? Optional.of(whole)
-            : Analyzer.analyzeGuarded(restricted.program()).value().filter(guarded -> thresholds(guarded) == thresholds(whole));
+            : Analyzer.analyzeGuarded(restricted.program())
+                .value()
+                .filter(guarded -> thresholds(guarded) == thresholds(whole));
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->

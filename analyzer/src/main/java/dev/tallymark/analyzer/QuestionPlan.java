@@ -3,7 +3,6 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
-import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.Program;
@@ -28,7 +27,12 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
     return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
-        .then(run -> plan(run.analysis(), layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
+        .then(
+            run ->
+                plan(
+                    run.analysis(),
+                    layout,
+                    kept(run.analysis(), run.startPoint(), expiredThrough)));
   }
 
   private static Result<QuestionPlan> plan(Analysis analysis, Layout layout, StartPoint covered) {

@@ -94,7 +94,9 @@ final class VersionModels {
             .reduce(Time.FOR_EVER, Math::min);
     long start = Math.max(from, stretches().getFirst().after);
     boolean early =
-        model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row) && !wasOpenAtAnEnd(row, start);
+        model.coveredBy(start).contains(row)
+            && !model.givenBetween(start, until).contains(row)
+            && !wasOpenAtAnEnd(row, start);
     if (model.coveredBy(Time.NEVER).contains(row)) {
       // It follows from tables alone, so it is the version's if that is ever in force.
       return beginningOf(number) < until;
@@ -105,7 +107,9 @@ final class VersionModels {
   /** Whether an earlier version derives it too, but only after its own end. */
   private boolean wasOpenAtAnEnd(Row row, long start) {
     return stretches().stream()
-        .anyMatch(one -> one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
+        .anyMatch(
+            one ->
+                one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {

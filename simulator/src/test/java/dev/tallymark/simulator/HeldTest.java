@@ -111,14 +111,17 @@ class HeldTest {
     return held(fleet, program, true);
   }
 
-  private static List<Tally.HeldRow> held(ScriptedFleet fleet, Deployment program, boolean someDepotIsBehind) {
+  private static List<Tally.HeldRow> held(
+      ScriptedFleet fleet, Deployment program, boolean someDepotIsBehind) {
     var replies = new ArrayList<Optional<Tally.Held>>();
     fleet.tally("t1").call(node -> node.held(program, replies::add));
     fleet.settle();
     Tally.Held held = replies.getFirst().orElseThrow();
     // Of these programs, only one leaves a decision to the depots.
     boolean decidesAtDepots = program.name().equals("page_once");
-    assertThat(held.complete()).as(program.name()).isEqualTo(!(decidesAtDepots && someDepotIsBehind));
+    assertThat(held.complete())
+        .as(program.name())
+        .isEqualTo(!(decidesAtDepots && someDepotIsBehind));
     assertThat(held.rows()).allSatisfy(row -> assertThat(row.awaits()).containsExactly("d002"));
     return held.rows();
   }

@@ -1,13 +1,12 @@
 package dev.tallymark.simulator;
 
-import static java.util.Objects.requireNonNull;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -18,6 +17,7 @@ import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.question.Ask;
 import dev.tallymark.tally.question.Question;
 import dev.tallymark.tally.question.QuestionFailed;
+import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.why.Explanation;
@@ -219,15 +219,26 @@ class QuestionsTest {
   @Test
   void aRowIsNotRefutedByRulesThatAreStillToCome() {
     String source = ScriptedFleet.example("missing");
-    Deployment first = fleet.deploy("missing", source.replace("24h }", "2h }"), StartPoint.BEGINNING);
-    var next = new NewSource("missing", first.origin(), source, 0, LocalWork.AT_DEPOTS, OptionalLong.of(100 * HOUR), "ann", 0);
+    Deployment first =
+        fleet.deploy("missing", source.replace("24h }", "2h }"), StartPoint.BEGINNING);
+    var next =
+        new NewSource(
+            "missing",
+            first.origin(),
+            source,
+            0,
+            LocalWork.AT_DEPOTS,
+            OptionalLong.of(100 * HOUR),
+            "ann",
+            0);
     fleet.world.run(5_000);
     fleet.<ReplaceOutcome>await(
         (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
     scan("P", "d000", HOUR, "arrive");
     scan("P", "d000", 5 * HOUR, "delivered");
 
-    Explanation explanation = why(requireNonNull(fleet.catalog.fleet().programs().get("missing")), "P");
+    Explanation explanation =
+        why(requireNonNull(fleet.catalog.fleet().programs().get("missing")), "P");
 
     assertThat(explanation.verdict()).isEqualTo(Verdict.WAITING);
     assertThat(explanation.version()).isEqualTo(1);

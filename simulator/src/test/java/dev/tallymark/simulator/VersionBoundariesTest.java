@@ -3,8 +3,6 @@ package dev.tallymark.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.tally.replace.NewTable;
-import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
@@ -12,8 +10,10 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,8 @@ class VersionBoundariesTest {
     fleet.scan("found in time for the old rules", "d001", 31 * HOUR, "delivered");
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactlyInAnyOrder("early v1", "between v2", "late v2");
+    assertThat(rowsAt("t0", program))
+        .containsExactlyInAnyOrder("early v1", "between v2", "late v2");
   }
 
   @Test
@@ -147,7 +148,8 @@ class VersionBoundariesTest {
 
   @Test
   void aRowBearsTheEarliestVersionThatDerivesItHoweverLateThatComes() {
-    String rules = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
+    String rules =
+        ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
     Deployment program = deploy(rules.formatted("x"));
     replace(rules.formatted("y"), 1000);
     fleet.scan("A", "d000", 5000, "arrive");

@@ -1,39 +1,14 @@
 package dev.tallymark.analyzer.lookback;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Substitution;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.rewrite.Points;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Time;
-import dev.tallymark.language.core.Column;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A node forgets an expired answer once its program's rules cannot derive it again. Other rules,
@@ -59,7 +34,8 @@ public final class ExpiredAnswers {
             new ImpliedBounds(next.needs(), List.of(atom))
                 .and(times.stream().map(time -> ImpliedBounds.atLeast(time, start + 1)).toList());
         if (!settled.isEmpty()
-            && settled.stream().noneMatch(one -> one.equals(times) || areAfter(one, expiredThrough, later))) {
+            && settled.stream()
+                .noneMatch(one -> one.equals(times) || areAfter(one, expiredThrough, later))) {
           return true;
         }
       }

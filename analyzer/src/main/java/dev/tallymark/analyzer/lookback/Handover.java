@@ -3,38 +3,25 @@ package dev.tallymark.analyzer.lookback;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Substitution;
-import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Points;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
-import dev.tallymark.analyzer.ir.Printer;
-import dev.tallymark.language.core.Column;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -88,7 +75,8 @@ public final class Handover {
     }
     long until = predecessor.until();
     long last = lastStamp(old, outputs, until);
-    if (last <= startPoint.start() || (last == Time.FOR_EVER && ++withoutBound > MAX_WITHOUT_BOUND)) {
+    if (last <= startPoint.start()
+        || (last == Time.FOR_EVER && ++withoutBound > MAX_WITHOUT_BOUND)) {
       return;
     }
     String prefix = "before " + (needed.size() + 1) + "/";
@@ -101,14 +89,18 @@ public final class Handover {
     long first =
         outputs.stream().allMatch(stamps::isExact)
             ? Time.NEVER
-            : RestrictedProgram.of(old, new StartPoint(until, startPoint.since())).lookBack().earliest();
+            : RestrictedProgram.of(old, new StartPoint(until, startPoint.since()))
+                .lookBack()
+                .earliest();
     for (Rule rule : bounded(own, outputs, first, until, prefix + "early/")) {
       rules.add(ScopedProgram.renamed(rule, ownNames));
     }
     for (String output : outputs) {
       Rule open = ScopedProgram.copy(own.program().relation(output), prefix + "open/" + output);
       Rule early = ScopedProgram.copy(own.program().relation(output), prefix + "early/" + output);
-      rules.add(new Rule(open.head(), List.of(open.body().getFirst(), early.body().getFirst()), open.span()));
+      rules.add(
+          new Rule(
+              open.head(), List.of(open.body().getFirst(), early.body().getFirst()), open.span()));
     }
   }
 
@@ -128,7 +120,8 @@ public final class Handover {
   private static boolean waits(Analysis analysis, String output) {
     Set<String> beneath = analysis.needs().dependencies().beneath(List.of(output), _ -> false);
     return analysis.points().stream()
-        .anyMatch(one -> one instanceof Analysis.Waits && beneath.contains(one.rule().head().relation()));
+        .anyMatch(
+            one -> one instanceof Analysis.Waits && beneath.contains(one.rule().head().relation()));
   }
 
   private static List<String> textOf(Analysis analysis) {
@@ -147,7 +140,8 @@ public final class Handover {
       for (Literal literal : rule.body()) {
         if (literal instanceof Literal.Point point) {
           for (Wait wait : needs.need(point)) {
-            long least = wait.through().stream().mapToLong(bounds::upperBound).min().orElse(Time.FOR_EVER);
+            long least =
+                wait.through().stream().mapToLong(bounds::upperBound).min().orElse(Time.FOR_EVER);
             last = Math.max(last, least);
           }
         }
@@ -156,7 +150,8 @@ public final class Handover {
     return last;
   }
 
-  private List<Rule> bounded(Analysis of, List<String> outputs, long first, long until, String prefix) {
+  private List<Rule> bounded(
+      Analysis of, List<String> outputs, long first, long until, String prefix) {
     return bounded(of, outputs, first, until, prefix, relations);
   }
 
@@ -165,14 +160,20 @@ public final class Handover {
    * Their negations and aggregates still read whole relations, so each of their rows is a true one.
    */
   private static List<Rule> bounded(
-      Analysis of, List<String> outputs, long first, long until, String prefix, Map<String, Relation> into) {
+      Analysis of,
+      List<String> outputs,
+      long first,
+      long until,
+      String prefix,
+      Map<String, Relation> into) {
     var copies = new ArrayList<Rule>();
     var copied = new HashSet<>(outputs);
     var pending = new ArrayDeque<>(outputs);
     while (!pending.isEmpty()) {
       Relation relation = of.program().relation(pending.remove());
       String name = prefix + relation.name();
-      into.put(name, new Relation(name, relation.columns(), new Relation.Derived(), relation.span()));
+      into.put(
+          name, new Relation(name, relation.columns(), new Relation.Derived(), relation.span()));
       for (Rule rule : of.needs().dependencies().rules(relation.name())) {
         var body = new ArrayList<Literal>();
         for (Literal literal : rule.body()) {
@@ -199,8 +200,11 @@ public final class Handover {
 
   private static List<Literal> between(Term clock, long first, long last) {
     var end = new Term.Numeric(last, clock.type());
-    Literal atMost = new Literal.Comparison(Literal.Operator.LESS_OR_EQUAL, clock, end, Span.NOWHERE);
-    return first == Time.NEVER ? List.of(atMost) : List.of(ImpliedBounds.atLeast(clock, first), atMost);
+    Literal atMost =
+        new Literal.Comparison(Literal.Operator.LESS_OR_EQUAL, clock, end, Span.NOWHERE);
+    return first == Time.NEVER
+        ? List.of(atMost)
+        : List.of(ImpliedBounds.atLeast(clock, first), atMost);
   }
 
   private void addOldRules(Analysis old, String prefix, long last) {

@@ -18,7 +18,9 @@ public record Predecessor(
   /** Each costs an analysis. */
   private static final int MAX_CONSIDERED = 8;
 
-  /** The latest few of these, latest first. A version stands for the earlier ones that are alike. */
+  /**
+   * The latest few of these, latest first. A version stands for the earlier ones that are alike.
+   */
   public static List<Predecessor> latestOf(List<Predecessor> inOrder) {
     var seen = new HashSet<List<Object>>();
     var latest = new ArrayList<Predecessor>();

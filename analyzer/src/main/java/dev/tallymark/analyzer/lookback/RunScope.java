@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.lookback;
 
-import java.util.stream.Stream;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -11,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What sets one run of a program apart from a plain deployment of its source.
@@ -21,9 +21,14 @@ import java.util.regex.Pattern;
  *     the table that the run reads in its place
  * @param outputs the order of the outputs, if it is not that of the source. Answers are stored by
  *     the position of their output, so all versions of a program must have one order.
- * @param predecessors the versions from which it {@linkplain Handover takes over} rows, latest first
+ * @param predecessors the versions from which it {@linkplain Handover takes over} rows, latest
+ *     first
  */
-public record RunScope(long until, SortedMap<String, String> tables, List<String> outputs, List<Predecessor> predecessors) {
+public record RunScope(
+    long until,
+    SortedMap<String, String> tables,
+    List<String> outputs,
+    List<Predecessor> predecessors) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 

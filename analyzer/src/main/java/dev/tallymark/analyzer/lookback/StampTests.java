@@ -92,10 +92,6 @@ final class StampTests {
   }
 
   private static Literal compared(Term time, Literal.Operator operator, long limit) {
-    return new Literal.Comparison(
-        operator,
-        time,
-        new Term.Numeric(limit, Type.TIME),
-        Span.NOWHERE);
+    return new Literal.Comparison(operator, time, new Term.Numeric(limit, Type.TIME), Span.NOWHERE);
   }
 }

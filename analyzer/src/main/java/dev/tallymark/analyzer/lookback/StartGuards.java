@@ -126,7 +126,9 @@ public final class StartGuards {
     if (together) {
       cases.add(concat(body, List.of(StampTests.anyLater(sure, start))));
     }
-    direct.stream().filter(way -> !(together && way.sure)).forEach(way -> cases.add(concat(body, way.test)));
+    direct.stream()
+        .filter(way -> !(together && way.sure))
+        .forEach(way -> cases.add(concat(body, way.test)));
     for (int i = 0; i < body.size(); i++) {
       if (needs.timeless(body.get(i))) {
         continue;

@@ -1,9 +1,9 @@
 package dev.tallymark.analyzer.lookback;
 
-import java.util.List;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -53,7 +53,11 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   public void write(Out out) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
     boolean takesOver = !scope.predecessors().isEmpty();
-    out.signed(start).octet((since.isPresent() ? HAS_SINCE : 0) | (scoped ? HAS_SCOPE : 0) | (takesOver ? HAS_PREDECESSORS : 0));
+    out.signed(start)
+        .octet(
+            (since.isPresent() ? HAS_SINCE : 0)
+                | (scoped ? HAS_SCOPE : 0)
+                | (takesOver ? HAS_PREDECESSORS : 0));
     since.ifPresent(out::signed);
     if (scoped) {
       scope.write(out);
@@ -72,6 +76,8 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     return new StartPoint(
         start,
         since,
-        (parts & HAS_PREDECESSORS) == 0 ? scope : scope.after(List.copyOf(in.list(Predecessor::read))));
+        (parts & HAS_PREDECESSORS) == 0
+            ? scope
+            : scope.after(List.copyOf(in.list(Predecessor::read))));
   }
 }

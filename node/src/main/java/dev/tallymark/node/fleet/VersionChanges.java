@@ -131,10 +131,7 @@ final class VersionChanges {
               ? Optional.of(run)
                   .filter(_ -> fleet.retention().hasAllSince(run.since()))
                   .filter(
-                      _ ->
-                          !fleet
-                              .revisions()
-                              .hasDroppedAny(run.startPoint().scope().allTables()))
+                      _ -> !fleet.revisions().hasDroppedAny(run.startPoint().scope().allTables()))
                   .map(_ -> run.withId(ids.incrementAndGet(), reign))
               : running.stream()
                   .filter(held -> held.id() == run.id())

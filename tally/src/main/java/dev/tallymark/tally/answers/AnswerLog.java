@@ -300,7 +300,11 @@ final class AnswerLog {
             .map(one -> new LastChance(one.plan()))
             .toList();
     for (Entry entry : expired) {
-      long last = chances.stream().mapToLong(one -> one.of(entry.output, entry.tuple.values())).max().orElseThrow();
+      long last =
+          chances.stream()
+              .mapToLong(one -> one.of(entry.output, entry.tuple.values()))
+              .max()
+              .orElseThrow();
       if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
         Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
         batch.delete(keyAt(entry.position)).put(tombstone.toBytes(), new byte[0]);
@@ -323,13 +327,14 @@ final class AnswerLog {
   }
 
   private boolean append(int output, Tuple tuple, int ofVersion) {
-    boolean isNew = tail.offer(
-        identityOf(output, tuple),
-        output,
-        planned().plan().outputs().get(output),
-        tuple,
-        ofVersion,
-        tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
+    boolean isNew =
+        tail.offer(
+            identityOf(output, tuple),
+            output,
+            planned().plan().outputs().get(output),
+            tuple,
+            ofVersion,
+            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
     if (!isNew && ofVersion < version) {
       tail.preferEarlier(identityOf(output, tuple), output, tuple, ofVersion);
     }

@@ -201,7 +201,8 @@ public final class Answers {
 
   /** How far the program's answers may have expired at any node, if none has a later progress. */
   public long mayHaveExpired(Deployment program, long progress) {
-    long here = byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
+    long here =
+        byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
     OptionalLong kept = keptMillis();
     return kept.isEmpty() || progress <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
         ? here

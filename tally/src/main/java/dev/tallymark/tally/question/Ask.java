@@ -2,12 +2,11 @@ package dev.tallymark.tally.question;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.ArrayList;
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -25,6 +24,7 @@ import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -209,7 +209,7 @@ final class Cutover {
               program,
               runs.stream().filter(run -> !context.answers.hasStopped(run)).toList(),
               Math.max(saved, runs.getFirst().resumedFrom()),
-context.answers.mayHaveExpired(program, furthest)));
+              context.answers.mayHaveExpired(program, furthest)));
     }
     Fleet basis = fleet;
     context.workers.map(

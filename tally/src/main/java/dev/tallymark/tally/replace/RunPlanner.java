@@ -1,12 +1,11 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.analyzer.lookback.ExpiredAnswers;
-import java.util.HashSet;
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -28,6 +27,7 @@ import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,7 +149,8 @@ final class RunPlanner {
   }
 
   /** Why the program cannot have this next version, if that could give an expired answer again. */
-  Optional<Failure> repeatsExpiredAnswers(Deployment program, ProgramVersion next, long expiredThrough) {
+  Optional<Failure> repeatsExpiredAnswers(
+      Deployment program, ProgramVersion next, long expiredThrough) {
     long start = program.requestedStart().start();
     var judged = new HashSet<>(Set.of(next.source()));
     for (Timeline.Period period : new Timeline(program.history()).periods().reversed()) {
@@ -162,7 +163,10 @@ final class RunPlanner {
           && bounded(
                   new Source(program.name(), next.source()),
                   STEPS,
-                  () -> Result.of(ExpiredAnswers.mayComeAgain(before, forgotten, after, next.from()), List.of()))
+                  () ->
+                      Result.of(
+                          ExpiredAnswers.mayComeAgain(before, forgotten, after, next.from()),
+                          List.of()))
               .value()
               .orElse(true)) {
         return Optional.of(
@@ -177,7 +181,9 @@ final class RunPlanner {
 
   private Optional<Analysis> analysisOf(ProgramVersion version) {
     var source = new Source("program", version.source());
-    return bounded(source, STEPS, () -> Language.check(schemaOf(version), source).then(Analyzer::analyze)).value();
+    return bounded(
+            source, STEPS, () -> Language.check(schemaOf(version), source).then(Analyzer::analyze))
+        .value();
   }
 
   private static List<Timeline.Period> owing(Timeline timeline, long start) {
@@ -220,17 +226,29 @@ final class RunPlanner {
     return run.tenure().version() == period.tenure().version()
         && run.startPoint().start() <= from
         && (run.tenure().equals(period.tenure())
-            || (run.startPoint().scope().predecessors().isEmpty() && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()));
+            || (run.startPoint().scope().predecessors().isEmpty()
+                && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()));
   }
 
-  private Verdict newRun(Deployment program, Timeline timeline, Timeline.Period period, long from, Fleet fleet) {
+  private Verdict newRun(
+      Deployment program, Timeline timeline, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
-    var scope = new RunScope(period.tenure().until(), version.tables(), outputOrder(program), predecessors(program, timeline, period));
+    var scope =
+        new RunScope(
+            period.tenure().until(),
+            version.tables(),
+            outputOrder(program),
+            predecessors(program, timeline, period));
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
     Result<CompiledProgram> result =
-        bounded(source, STEPS * (1 + scope.predecessors().size()), () -> CompiledProgram.compile(genesis.atRevision(version.schemaRevision()), layout, source, startPoint));
+        bounded(
+            source,
+            STEPS * (1 + scope.predecessors().size()),
+            () ->
+                CompiledProgram.compile(
+                    genesis.atRevision(version.schemaRevision()), layout, source, startPoint));
     boolean ends = period.tenure().until() != Time.FOR_EVER;
     String subject =
         ends
@@ -280,15 +298,19 @@ final class RunPlanner {
   }
 
   /** The earlier versions that may have ended while they were waiting on a row. */
-  private static List<Predecessor> predecessors(Deployment program, Timeline timeline, Timeline.Period period) {
+  private static List<Predecessor> predecessors(
+      Deployment program, Timeline timeline, Timeline.Period period) {
     ProgramVersion version = period.version();
     var earlier = new ArrayList<Predecessor>();
     for (Timeline.Period one : timeline.periods()) {
       ProgramVersion old = one.version();
       long until = one.tenure().until();
       if (program.requestedStart().start() < until && until <= period.tenure().from()) {
-        boolean same = old.source().equals(version.source()) && old.schemaRevision() == version.schemaRevision();
-        earlier.add(new Predecessor(same ? "" : old.source(), old.schemaRevision(), old.tables(), until));
+        boolean same =
+            old.source().equals(version.source())
+                && old.schemaRevision() == version.schemaRevision();
+        earlier.add(
+            new Predecessor(same ? "" : old.source(), old.schemaRevision(), old.tables(), until));
       }
     }
     return Predecessor.latestOf(earlier);
@@ -308,7 +330,11 @@ final class RunPlanner {
     }
     var source = new Source("program", version.source());
     Optional<Traits> found =
-        bounded(source, STEPS, () -> Language.check(schemaOf(version), source)
+        bounded(
+                source,
+                STEPS,
+                () ->
+                    Language.check(schemaOf(version), source)
                         .then(Analyzer::analyze)
                         .then(analysis -> Result.of(traitsOf(analysis), List.of())))
             .value();

@@ -1,7 +1,7 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
@@ -130,7 +130,8 @@ final class Previewer {
             .anyMatch(
                 stream ->
                     real.roster().names().stream()
-                        .anyMatch(depot -> real.through(stream, depot) < wished.through(stream, depot)));
+                        .anyMatch(
+                            depot -> real.through(stream, depot) < wished.through(stream, depot)));
   }
 
   private boolean finish(Engine copy, Collector sent, long start) {

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -20,6 +19,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.QuestionFailed;
+import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.why.Explanation.Verdict;
 import java.util.Comparator;
 import java.util.List;
@@ -102,14 +102,17 @@ public final class Why {
   }
 
   /** A row is ruled out only if every version that has yet to reach its end rules it out. */
-  private Explanation probeEachVersion(Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
+  private Explanation probeEachVersion(
+      Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
     Explanation newest = probe(output, row, log);
     if (!isRuledOut(newest)) {
       return newest;
     }
-    for (Timeline.Period period : new Timeline(deployment.fullHistory(fleet.revisions())).periods()) {
+    for (Timeline.Period period :
+        new Timeline(deployment.fullHistory(fleet.revisions())).periods()) {
       long end = period.tenure().until();
-      if (end != Time.FOR_EVER && Math.max(log.progress(), deployment.requestedStart().start()) < end) {
+      if (end != Time.FOR_EVER
+          && Math.max(log.progress(), deployment.requestedStart().start()) < end) {
         var earlier = new Why(caller, deployment, period.version());
         Explanation found = earlier.probe(output, row, log);
         if (earlier.derivedAt > end) {
@@ -127,7 +130,8 @@ public final class Why {
   }
 
   private static boolean isRuledOut(Explanation explanation) {
-    return explanation.verdict() == Verdict.REFUTED || explanation.verdict() == Verdict.NO_CANDIDATE;
+    return explanation.verdict() == Verdict.REFUTED
+        || explanation.verdict() == Verdict.NO_CANDIDATE;
   }
 
   private Explanation probe(Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
