@@ -188,6 +188,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
 - [K25: a resumed subscriber can get a repeat (open)](k25-a-resumed-subscriber-can-get-a-repeat.md)
+- [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
+- [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
+- [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
+- [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
+- [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
+- [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
 - [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)
