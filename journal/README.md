@@ -184,6 +184,10 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
+- [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
+- [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
+- [K25: a resumed subscriber can get a repeat (open)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
 - [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
@@ -230,4 +234,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N4: a message that did not fit a frame halted its sender](n4-messages-that-did-not-fit.md): defaults and held rows were not measured.
 - [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
 - [N5: two large bodies ended both members of a small depot](n5-two-large-bodies.md): each member counted its own bodies, but not their copies or its peer's.
+- [X5: answers and the audit log filled disks](x5-answers-filled-every-disk.md): nothing looked at the free space.
+- [X6: protected values were read by guessing](x6-protected-values-were-read-by-guessing.md): guesses were bounded for one program only, and a cap saw only whole values.
+- [X7: `why` used up the critical program's cap](x7-why-used-up-a-programs-cap.md): a question was charged to the program that it was about.
+- [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)

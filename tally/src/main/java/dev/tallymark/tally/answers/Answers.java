@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -48,6 +49,7 @@ public final class Answers {
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
   private final Clerk clerk;
+  private final DiskGuard diskGuard;
   private final Map<Lane, AnswerLane> lanes = new EnumMap<>(Lane.class);
   private final TreeMap<Long, AnswerLog> byOrigin = new TreeMap<>();
 
@@ -67,16 +69,22 @@ public final class Answers {
       Genesis genesis,
       Fleet fleet,
       Function<Deployment, Planned> plans,
-      Consumer<Suspended> whenSuspended) {
+      Consumer<Suspended> whenSuspended,
+      BiConsumer<Deployment, String> stopEverywhere) {
     this.host = host;
     this.genesis = genesis;
     this.plans = plans;
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
     clerk = new Clerk(host);
+    diskGuard =
+        new DiskGuard(
+            host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
     for (Lane lane : Lane.BY_PRIORITY) {
-      lanes.put(lane, new AnswerLane(host, lane, fleet, evidence, clerk, plans, whenSuspended));
+      lanes.put(
+          lane,
+          new AnswerLane(host, lane, fleet, evidence, clerk, diskGuard, plans, whenSuspended));
     }
     new Reaper(host.clock(), this, evidence);
     host.clock().after(SAVE_MILLIS, this::savePlaces);
@@ -199,6 +207,16 @@ public final class Answers {
         || run.id() <= in(run.priority()).lostThrough();
   }
 
+  /** How far the program's answers may have expired at any node, if none has a later progress. */
+  public long mayHaveExpired(Deployment program, long progress) {
+    long here =
+        byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
+    OptionalLong kept = keptMillis();
+    return kept.isEmpty() || progress <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
+        ? here
+        : Math.max(here, progress - kept.getAsLong());
+  }
+
   public long count(Deployment program) {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.length() : 0;
   }
@@ -255,6 +273,7 @@ public final class Answers {
     }
     if (changed) {
       log.runsAs(program, () -> plans.apply(program));
+      log.runsBeside(() -> program.earlierRuns().stream().map(plans).toList());
       log.setSuspended(
           runs.stream().flatMap(run -> in(run.priority()).stopped(run.id()).stream()).findFirst());
       log.setLane(program.priority());
@@ -269,6 +288,7 @@ public final class Answers {
   }
 
   private void erase(long origin) {
+    diskGuard.forget(origin);
     requireNonNull(byOrigin.remove(origin)).remove();
     host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().fixed(origin).toBytes()));
   }
