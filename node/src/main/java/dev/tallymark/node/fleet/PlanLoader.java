@@ -103,7 +103,8 @@ final class PlanLoader {
             List.of(),
             false);
     var outline = new Outline(List.of(), Optional.empty());
-    return planned(plan, outline, Optional.of(new Planned.Unusable(reason, replacement, Optional.empty())));
+    return planned(
+        plan, outline, Optional.of(new Planned.Unusable(reason, replacement, Optional.empty())));
   }
 
   private Planned planned(Plan plan, Outline outline, Optional<Planned.Unusable> unusable) {

@@ -35,7 +35,10 @@ public record Planned(
    * @param replacement this node's own plan, unless its compiler refuses the program
    * @param outputsBySend of the stored plan, once a node that can run it has told them
    */
-  public record Unusable(String reason, Optional<CompiledProgram> replacement, Optional<List<List<Integer>>> outputsBySend) {
+  public record Unusable(
+      String reason,
+      Optional<CompiledProgram> replacement,
+      Optional<List<List<Integer>>> outputsBySend) {
     public static final String OTHER_VERSION =
         "another version of Tallymark planned it, so it must start again";
     static final String REFUSED = "this version of Tallymark refuses it";

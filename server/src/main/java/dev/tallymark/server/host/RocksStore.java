@@ -126,7 +126,9 @@ final class RocksStore implements Store {
     }
     if (version != Format.STORE.version()) {
       Optional<String> reason =
-          empty || version > 1 ? Optional.empty() : objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run));
+          empty || version > 1
+              ? Optional.empty()
+              : objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run));
       if (reason.isPresent()) {
         throw new Foreign(reason.get());
       }

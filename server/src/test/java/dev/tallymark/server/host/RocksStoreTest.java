@@ -128,7 +128,8 @@ class RocksStoreTest {
       store.write(new Batch().put(RocksStore.FORMAT, bytes(2)));
     }
     try (Store store =
-        new RocksPlace(data.resolve("not/yet"), RocksSettings.DEPOT, _ -> Optional.of("no")).open()) {
+        new RocksPlace(data.resolve("not/yet"), RocksSettings.DEPOT, _ -> Optional.of("no"))
+            .open()) {
       assertThat(store.get(RocksStore.FORMAT)).containsExactly(3);
     }
   }

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
