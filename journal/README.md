@@ -197,6 +197,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
 - [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
 - [W13: answers were delivered before they were synced](w13-answers-were-delivered-before-their-sync.md): a power cut could take back an answer, and the close behind it.
+- [W12: a write-off changed what subscribers had had](w12-a-write-off-changed-the-past.md): only the twins' states were reconciled, and not the answer logs.
+- [N14: a fence outlived the catalog's quorum](n14-a-fence-outlived-the-quorum.md): mended unless the change itself is in doubt.
+- [N6: an answer of the far future put off every change](n6-a-future-scan-put-off-every-change.md): the fleet chose its time in silence.
+- [N12: a new table stopped its readers while a depot was off](n12-a-new-version-waited-for-a-depot-that-was-off.md): a look-back was checked against the retention alone.
+- [A change of priority left the answering version in its old lane](a-change-of-priority-left-a-version-behind.md): only the newest run was moved.
+- [K28 and K29: three limits that stay](k28-k29-limits-that-stay.md): each would need facts that are gone, or would take an answer back.
 - [W10: a node on an old disk gave the answers of replaced rules](w10-an-old-disk-gave-replaced-rules.md): with no quorum it trusted its own copy of the catalog.
 - [W9: a change began behind a subscriber](w9-a-change-began-behind-a-subscriber.md): one node vouched for what another had delivered and forgotten.
 - [W5: answers came from a table that was not in force](w5-answers-of-a-table-that-was-not-in-force.md): an answer with no stamp belonged to any time, and only deployed readers guarded the past.

@@ -131,7 +131,7 @@ final class NewVersions {
                   at.orElse(time) == time, "a version begins when it was asked to", outcome);
               counts.merge(kind + " made", 1L, Long::sum);
             }
-            case ReplaceOutcome.TooLate _, ReplaceOutcome.Closed _ ->
+            case ReplaceOutcome.TooLate _, ReplaceOutcome.Closed _, ReplaceOutcome.FarAhead _ ->
                 counts.merge(kind + " too late", 1L, Long::sum);
             case ReplaceOutcome.CannotStart _ ->
                 counts.merge(kind + " that cannot start", 1L, Long::sum);

@@ -43,6 +43,7 @@ final class AnswerMender {
   private final ProgramRestarts restarts;
   private final Search search;
   private final Patience patience;
+  private final AnswerMerger merger;
   private List<Deployment> withGaps = List.of();
   private @Nullable Fetch fetch;
   private long looks;
@@ -55,6 +56,7 @@ final class AnswerMender {
     place = LaneShard.answersOf(answers.lane());
     patience = new Patience(host.clock());
     search = new Search(host, place);
+    merger = new AnswerMerger(host, catalog, answers);
     host.clock().after(LOOK_MILLIS, this::look);
   }
 
@@ -64,6 +66,7 @@ final class AnswerMender {
   }
 
   void receive(String from, Note note) {
+    merger.receive(from, note);
     switch (note) {
       case Note.Ask(long name) -> {
         var places = new Out();
@@ -142,6 +145,7 @@ final class AnswerMender {
       inbox.giveUp(search.verdict(fleet), fleet.isReplayable(), fleet.version(), answers::lose);
       search.ask(fleet.tallies());
     }
+    merger.look();
     if (++looks % LOOKS_A_CURE == 0) {
       fillGaps(fleet);
       Losses.cures(fleet, answers.lost()).forEach(cure -> catalog.propose(cure, _ -> {}));

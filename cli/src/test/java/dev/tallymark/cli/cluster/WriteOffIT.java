@@ -23,6 +23,8 @@ import tools.jackson.databind.JsonNode;
 class WriteOffIT {
   private static final String WRITE_OFF = "/v1/depots/d002/write-off";
   private static final String FIRE = "{\"reason\": \"a fire\"}";
+  private static final String READS_EVERYTHING =
+      ".decl both(depot: symbol) .output both both(d) :- scan{depot: d}, dispatch{next: d}.";
 
   @TempDir Path temp;
   private volatile boolean loading = true;
@@ -59,6 +61,7 @@ class WriteOffIT {
             "/v1/programs/missing?priority=critical",
             program("missing").replace("24h", "2s"))
         .is(201);
+    admin.call("PUT", "/v1/programs/both", READS_EVERYTHING).is(201);
     for (String depot : List.of("d000", "d001", "d002")) {
       scanners.execute(() -> load(cluster.node(depot + "-a"), depot));
     }
@@ -119,6 +122,7 @@ class WriteOffIT {
               cluster.node("t2").insist("GET", "/v1/seals/" + seal, "").is(200).json().get("marks"))
           .hasSize(2);
     }
+    assertThat(admin.insist("PUT", "/v1/programs/both/priority", "{\"priority\": \"background\"}").is(422).text()).contains("d002");
     assertThat(Files.readString(cluster.dir().resolve("logs/t0.audit.jsonl"))).contains("a fire");
     succeed(
         tallymark("depot", "write-off", "-c", cluster.dir(), "d002", "--reason", "again", "--yes"));

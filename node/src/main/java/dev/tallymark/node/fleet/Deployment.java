@@ -142,6 +142,11 @@ public record Deployment(
     return Stream.concat(earlierRuns().stream(), Stream.of(currentRun())).toList();
   }
 
+  /** The oldest of those that is in another lane. A change of priority has to move them all. */
+  public Optional<Deployment> firstRunOutside(Lane lane) {
+    return versionRuns().stream().filter(run -> run.priority() != lane).findFirst();
+  }
+
   /** The program that consists of these runs, of which the last is that of its newest version. */
   public static Deployment of(
       List<Deployment> runs, List<ProgramVersion> history, int tablesKnown) {

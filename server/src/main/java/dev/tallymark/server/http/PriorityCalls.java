@@ -1,5 +1,8 @@
 package dev.tallymark.server.http;
 
+import java.util.List;
+import dev.tallymark.node.fleet.WrittenOffSites;
+
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
@@ -58,17 +61,32 @@ final class PriorityCalls {
         program -> {
           ProgramCalls.requireAuthor(session.exchange(), program);
           requireAdminFor(session.exchange(), program.priority());
-          if (program.priority() == lane) {
+          if (!(program.firstRunOutside(lane).orElse(null) instanceof Deployment run)) {
             session.exchange().reply(200, ProgramCalls.summary(session, program));
             return;
           }
+          requireAdminFor(session.exchange(), run.priority());
+          WrittenOffSites lost = WrittenOffSites.of(session.ask(it -> it.catalog().current()));
           restarts.restart(
               session,
-              program,
-              later -> new Change.SetPriority(program.id(), lane, later),
+              run,
+              later -> {
+                long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
+                requireNone(lost.missedBy(run, since));
+                return new Change.SetPriority(run.id(), lane, later);
+              },
               "Another lane would evaluate it afresh, so it keeps its priority. Add it again under another name, with the priority that you want.",
               () -> move(session, lane));
         });
+  }
+
+  private static void requireNone(List<String> lostSites) {
+    if (!lostSites.isEmpty()) {
+      throw new Problem(
+          422,
+          "Another lane would evaluate it afresh, and lose what it knows from %s, whose facts are written off. So it keeps its priority."
+              .formatted(String.join(" and ", lostSites)));
+    }
   }
 
   private static void requireAdminFor(Exchange exchange, Lane lane) {

@@ -23,6 +23,17 @@ final class ReplaceProblems {
     return switch (outcome) {
       case ReplaceOutcome.Done done -> done;
       case ReplaceOutcome.TooLate(var reached) -> throw tooLate(reached, parameter);
+      case ReplaceOutcome.FarAhead(var reached) ->
+          throw new Problem(
+                  409,
+                  "%s, which is far ahead, as after a fact with a wrong date. The change could take force only then.%s Delete such a program and add it again afterwards, or give a `%s` of %d to wait."
+                      .formatted(
+                          some(reached, "`%s` has had an answer at %d", ", and "),
+                          UNCHANGED,
+                          parameter,
+                          Collections.max(reached.values())))
+              .with("programs", Json.tree(reached.keySet()))
+              .with("earliest", Json.tree(Collections.max(reached.values())));
       case ReplaceOutcome.CannotStart(var reasons) ->
           throw new Problem(422, some(reasons, "`%s`: %s", ". ") + "." + UNCHANGED)
               .with("programs", Json.tree(reasons.keySet()))

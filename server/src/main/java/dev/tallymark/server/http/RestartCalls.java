@@ -84,9 +84,10 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
     planFromProgress(
         session,
         program,
-        later ->
+        later -> {
+            Change proposal = change.apply(later);
             session.<Catalog.Outcome>await(
-                (machines, done) -> machines.catalog().propose(change.apply(later), done),
+                (machines, done) -> machines.catalog().propose(proposal, done),
                 outcome -> {
                   if (outcome == Catalog.Outcome.UNKNOWN) {
                     throw Problem.noQuorum();
@@ -98,7 +99,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                         409, "There is no room for its new plan. " + ProgramQuota.RULES);
                   }
                   then.run();
-                }));
+                });});
   }
 
   private void planFromProgress(

@@ -74,6 +74,7 @@ public final class AnswerLane {
   private final EvidenceStore evidence;
   private final Clerk clerk;
   private final AnswerLoan loan;
+  private final WriteOffMerge merge;
   private final Function<Deployment, Planned> plans;
   private final Consumer<Suspended> whenSuspended;
 
@@ -129,6 +130,7 @@ public final class AnswerLane {
       lostThrough = in.natural();
       placesMoved = true;
     }
+    merge = new WriteOffMerge(host.disk(), Space.ANSWERS.key(lane).octet(16).toBytes());
     loan = new AnswerLoan(this, evidence, host.random().nextLong());
   }
 
@@ -153,6 +155,10 @@ public final class AnswerLane {
 
   public Inbox inbox() {
     return inbox;
+  }
+
+  public WriteOffMerge merge() {
+    return merge;
   }
 
   public AnswerLoan loan() {
@@ -257,7 +263,7 @@ public final class AnswerLane {
   private void followFences(Set<Long> revised) {
     Map<Long, Long> before = fenced;
     var limits = new HashMap<Long, Long>();
-    for (AnswerFence fence : fleet.revisions().fences().values()) {
+    for (AnswerFence fence : clerk.fences()) {
       fence.origins().forEach(origin -> limits.put(origin, fence.limit()));
     }
     fenced = limits;
@@ -441,6 +447,10 @@ public final class AnswerLane {
         return false;
       }
 
+      if (items.stream()
+          .anyMatch(item -> item instanceof Item.Derived one && !merge.admits(one.tuple().need()))) {
+        return false;
+      }
       var closes = new Batch();
       var answers = new TreeMap<Long, List<Item.Derived>>();
       for (Item item : items) {
@@ -480,7 +490,7 @@ public final class AnswerLane {
       Report report = Report.read(statement, before);
       // Progress that may rest on a write-off waits until this node can say so. It will be
       // repeated.
-      if (lostSites.haveEnded(report.writeOffRound())) {
+      if (lostSites.haveEnded(report.writeOffRound()) && merge.hasPassed(report.writeOffRound())) {
         reports.put(twin, report);
 
         report.since(

@@ -165,7 +165,17 @@ final class AnswerLog {
 
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
   boolean add(int output, Tuple tuple, int ofVersion) {
-    return !hasExpired(tuple.stamp()) && offer(output, tuple, ofVersion);
+    return !hasExpired(tuple.stamp()) && !isSecondGuess(tuple) && offer(output, tuple, ofVersion);
+  }
+
+  /**
+   * Progress has promised that the answers of its time are all here. One that was derived again
+   * without the facts of a lost site is one of those, or false.
+   */
+  private boolean isSecondGuess(Tuple tuple) {
+    return !tuple.need().writtenOff().isEmpty()
+        && tuple.stamp() != Time.NEVER
+        && tuple.stamp() <= progress();
   }
 
   /** The least progress that promises a subscriber has had this answer. */

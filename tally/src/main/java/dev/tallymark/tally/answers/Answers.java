@@ -112,6 +112,17 @@ public final class Answers {
     lanes.values().forEach(lane -> lane.follow(fleet, revised));
   }
 
+  /** The fence with this token holds nothing back any more, though it may stay in the catalog. */
+  public void abandonFence(long token) {
+    if (clerk.abandon(token)) {
+      follow(fleet);
+    }
+  }
+
+  public boolean isAbandoned(long token) {
+    return clerk.isAbandoned(token);
+  }
+
   /** To be called once this node has all the changes that the catalog had when it started. */
   public void listen() {
     clerk.listen();

@@ -1,5 +1,12 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.Planned;
+import java.util.function.Predicate;
+import java.util.SortedMap;
+import dev.tallymark.tally.twin.SwitchedOffDepots;
+import java.util.TreeSet;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -55,6 +62,8 @@ final class Cutover {
 
   private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
 
+  private record Outlook(RunPlanner.Verdict verdict, List<String> awaitedDepots) {}
+
   private static final long POLL_MILLIS = 5_000;
 
   /** Every node replied a moment ago, and answers are being held back meanwhile. */
@@ -63,6 +72,9 @@ final class Cutover {
   private static final long KEEP_MILLIS = 250;
   private static final long RETRY_MILLIS = 100;
   private static final int MAX_ATTEMPTS = 8;
+
+  /** The fleet chooses no time that is further than this past both progress and the time of day. */
+  private static final long MAX_AHEAD_MILLIS = 600_000;
 
   private final Context context;
   private final Catalog catalog;
@@ -75,7 +87,14 @@ final class Cutover {
   private List<Deployment> programs = List.of();
   private List<Long> unaffected = List.of();
   private ClosedPast past = ClosedPast.NONE;
+
+  /** The depots that have closed ahead at some time, and gave no reply. */
+  private List<Site> silentAhead = List.of();
+
   private int attempts;
+
+  /** Whether a change has been proposed behind the present fence. */
+  private boolean proposed;
 
   /** Whether a change has been proposed whose outcome is not known. */
   private boolean inDoubt;
@@ -123,13 +142,21 @@ final class Cutover {
   }
 
   private void pollDepots(Runnable then) {
-    if (revision.relation().isEmpty()) {
+    boolean isTable = !revision.relation().isEmpty();
+    List<Site> ahead =
+        fleet.sites().values().stream()
+            .filter(site -> site.status().closedAhead().isPresent())
+            .toList();
+    if (!isTable && ahead.isEmpty()) {
       awaitSites(0, then);
       return;
     }
     context.depots.accept(
         logs -> {
-          past = ClosedPast.of(logs, fleet, context.host.clock().wallMillis());
+          silentAhead = ahead.stream().filter(one -> logs.silent().contains(one.depot())).toList();
+          if (isTable) {
+            past = ClosedPast.of(logs, fleet, context.host.clock().wallMillis());
+          }
           long open = fleet.sites().values().stream().filter(Site::isOpen).count();
           if (2L * logs.ends().size() < open) {
             finish(new ReplaceOutcome.TooFewDepots());
@@ -186,8 +213,11 @@ final class Cutover {
               passed.put(programs.get(i).name(), reached[i]);
             }
           }
+          SortedMap<String, Long> ahead = farAhead(replies);
           if (!passed.isEmpty()) {
             finish(new ReplaceOutcome.TooLate(passed));
+          } else if (!ahead.isEmpty()) {
+            finish(new ReplaceOutcome.FarAhead(ahead));
           } else if (!replies.silent().isEmpty()) {
             finish(new ReplaceOutcome.Silent(replies.silent()));
           } else if (!replies.unsure().isEmpty()) {
@@ -196,6 +226,20 @@ final class Cutover {
             then.accept(replies);
           }
         });
+  }
+
+  /** The programs whose answers would put off a change that is to be made as soon as it can. */
+  private SortedMap<String, Long> farAhead(LogPoll.Replies replies) {
+    var ahead = new TreeMap<String, Long>();
+    long[] reached = highWater(replies).toArray();
+    for (int i = 0; i < reached.length && revision.at().isEmpty(); i++) {
+      long progress = replies.of(i, LogMark::progress).max().orElse(Time.NEVER);
+      long present = Math.max(progress, context.host.clock().wallMillis());
+      if (reached[i] > present && reached[i] - present > MAX_AHEAD_MILLIS) {
+        ahead.put(programs.get(i).name(), reached[i]);
+      }
+    }
+    return ahead;
   }
 
   private void plan(LogPoll.Replies replies, long at, Consumer<List<Change.Schedule>> then) {
@@ -210,31 +254,61 @@ final class Cutover {
               Math.max(saved, runs.getFirst().resumedFrom())));
     }
     Fleet basis = fleet;
+    List<Site> off = silentAhead;
     context.workers.map(
         subjects,
-        subject -> revision.plan(subject, at, basis, planner),
+        subject -> withDepots(subject, revision.plan(subject, at, basis, planner), off),
         verdicts -> {
           var failures = new TreeMap<String, String>();
+          var awaited = new TreeSet<String>();
           var schedules = new ArrayList<Change.Schedule>();
           for (int i = 0; i < verdicts.size(); i++) {
-            switch (verdicts.get(i)) {
+            awaited.addAll(verdicts.get(i).awaitedDepots);
+            switch (verdicts.get(i).verdict) {
               case RunPlanner.Failure(String reason) ->
                   failures.put(programs.get(i).name(), reason);
               case RunPlanner.Draft(Deployment draft) ->
                   schedules.add(new Change.Schedule(programs.get(i).id(), draft));
             }
           }
-          if (failures.isEmpty()) {
-            then.accept(schedules);
-          } else {
+          if (!failures.isEmpty()) {
             finish(new ReplaceOutcome.CannotStart(failures));
+          } else if (!awaited.isEmpty()) {
+            finish(new ReplaceOutcome.SwitchedOff(List.copyOf(awaited)));
+          } else {
+            then.accept(schedules);
           }
         });
+  }
+
+  /**
+   * Finds the depots that the program does not wait for now, and that its new runs would. On a
+   * worker's thread.
+   */
+  private Outlook withDepots(Revision.Subject subject, RunPlanner.Verdict verdict, List<Site> off) {
+    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft))) {
+      return new Outlook(verdict, List.of());
+    }
+    long owedFrom =
+        draft.versionRuns().stream()
+            .filter(run -> run.id() == Deployment.NO_ID)
+            .mapToLong(run -> SwitchedOffDepots.owedFrom(Planned.of(run, context.genesis)))
+            .min()
+            .orElse(Time.FOR_EVER);
+    Predicate<ClosedAhead> awaited =
+        log -> log.through() > subject.covered() && log.latestFact() >= owedFrom;
+    return new Outlook(
+        verdict,
+        off.stream()
+            .filter(site -> site.status().closedAhead().filter(awaited).isPresent())
+            .map(Site::depot)
+            .toList());
   }
 
   private void fence(long limit, BiConsumer<AnswerFence, LogPoll.Replies> then) {
     long mine = context.host.random().nextLong();
     token = OptionalLong.of(mine);
+    proposed = false;
     keeping.within(KEEP_MILLIS);
     catalog.propose(
         new Change.FenceAnswers(mine, revision.relation(), origins(), limit),
@@ -256,6 +330,7 @@ final class Cutover {
   }
 
   private void commit(AnswerFence fence, long at, List<Change.Schedule> schedules) {
+    proposed = true;
     catalog.propose(
         new Change.ScheduleRuns(
             Optional.of(fence), revision.table(at, fleet), schedules, unaffected),
@@ -296,6 +371,9 @@ final class Cutover {
     if (token.isEmpty()) {
       then.accept(true);
       return;
+    }
+    if (!proposed) {
+      context.poll.abandon(token.getAsLong());
     }
     var change = new Change.LiftFence(token.getAsLong());
     token = OptionalLong.empty();

@@ -57,7 +57,8 @@ final class LogPoll {
   private enum Kind {
     QUESTION,
     REPLY,
-    FENCE_IN_USE
+    FENCE_IN_USE,
+    FENCE_ABANDONED
   }
 
   private record Poll(
@@ -153,6 +154,16 @@ final class LogPoll {
     catalog.current().tallies().forEach(node -> host.network().send(node, Topic.VERSIONS, body));
   }
 
+  /**
+   * Tells every node that no change has been proposed behind this fence, and that none will be. So
+   * answers go on even if the catalog has no quorum to lift it.
+   */
+  void abandon(long token) {
+    answers.abandonFence(token);
+    byte[] body = start(Kind.FENCE_ABANDONED, token).toBytes();
+    catalog.current().tallies().forEach(node -> host.network().send(node, Topic.VERSIONS, body));
+  }
+
   private void askAgain(long name, long deadline) {
     if (!(open.get(name) instanceof Poll poll)) {
       return;
@@ -179,6 +190,7 @@ final class LogPoll {
               in.list(In::natural),
               !in.hasMore() || in.flag());
       case FENCE_IN_USE -> heardAt.replace(name, now());
+      case FENCE_ABANDONED -> answers.abandonFence(name);
       case REPLY -> {
         if (open.get(name) instanceof Poll poll && awaited(poll).contains(from)) {
           if (in.flag()) {
@@ -236,6 +248,9 @@ final class LogPoll {
     for (long token : List.copyOf(heardAt.keySet())) {
       if (now() - heardAt.getOrDefault(token, now()) > ORPHAN_MILLIS) {
         catalog.propose(new Change.LiftFence(token), _ -> {});
+      }
+      if (answers.isAbandoned(token)) {
+        abandon(token);
       }
       look.within(LOOK_MILLIS);
     }

@@ -14,6 +14,9 @@ public sealed interface ReplaceOutcome {
   /** For each of these programs, the time that an answer or a progress has reached. */
   record TooLate(SortedMap<String, Long> reached) implements ReplaceOutcome {}
 
+  /** The fleet was to choose the time, and these programs have answered for times far ahead. */
+  record FarAhead(SortedMap<String, Long> reached) implements ReplaceOutcome {}
+
   /** For each of these programs, why it cannot have the runs that it would need. */
   record CannotStart(SortedMap<String, String> reasons) implements ReplaceOutcome {}
 

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * reads only facts that are later than all in that log, and the depot sends it nothing without a
  * fact, then the log owes it nothing. It is as good as sealed to the end of that log.
  */
-final class SwitchedOffDepots {
+public final class SwitchedOffDepots {
   private final Function<Deployment, Planned> plans;
   private final SortedMap<String, ClosedAhead> logs = new TreeMap<>();
 
@@ -55,7 +55,7 @@ final class SwitchedOffDepots {
             (depot, site) -> site.status().closedAhead().ifPresent(log -> logs.put(depot, log)));
     if (!logs.isEmpty()) {
       programs.clear();
-      fleet.programs().values().forEach(program -> programs.put(program.id(), program));
+      fleet.restartable().forEach(program -> programs.put(program.id(), program));
       sinceById.keySet().retainAll(programs.keySet());
     }
   }
@@ -97,7 +97,7 @@ final class SwitchedOffDepots {
   }
 
   /** The part of a log with only earlier facts owes the program nothing. */
-  static long owedFrom(Planned planned) {
+  public static long owedFrom(Planned planned) {
     return sendsOnlyForFacts(planned.plan().stages().getFirst())
         ? planned.program().since()
         : Time.NEVER;

@@ -1,0 +1,103 @@
+package dev.tallymark.simulator;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.node.fleet.WrittenOffSites;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A write-off changes nothing that a subscriber has had, at any node (W12). */
+class WriteOffPastTest {
+  private static final long HOUR = ScriptedFleet.HOUR;
+  private static final List<String> TALLIES = List.of("t0", "t1", "t2");
+  private static final String COUNT =
+      """
+      .decl hour(hour: time)
+      hour(w) :- scan{at: t}, w = bucket(t, 1h).
+      .decl scans(n: number, hour: time)
+      .output scans
+      scans(n, w) :- hour(w), n = count : { scan{at: t}, w <= t, t < w + 1h }.
+      """;
+
+  /** Node t2 has no twin. */
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+
+  private final Reviser admin = new Reviser(fleet, "t0");
+
+  @Test
+  void aCountThatOneNodeHadDeliveredIsTheOnlyOneAtEveryNode() {
+    Deployment program = admin.deploy("scans", COUNT);
+    loseWhatOnlyT2Has(
+        () -> {
+          fleet.scan("A", "d000", 2_000, "arrive");
+          fleet.scan("B", "d001", 2_000, "arrive");
+          fleet.close(2 * HOUR, "d000", "d001");
+        });
+    assertThat(admin.rowsAt("t2", program)).containsExactly("2 v1");
+
+    writeOff();
+
+    for (String node : TALLIES) {
+      assertThat(admin.rowsAt(node, program)).containsExactly("2 v1");
+      assertThat(admin.progressAt(node, program)).isEqualTo(3 * HOUR);
+    }
+  }
+
+  @Test
+  void anAnswerOfANodeThatWasAwayComesToTheOthersWhenItIsBack() {
+    Deployment program = admin.deploy("hit", Reviser.hits("damaged"));
+    loseWhatOnlyT2Has(() -> fleet.scan("A", "d001", 2_000, "damaged"));
+    fleet.tally("t2").crash();
+
+    writeOff();
+    assertThat(admin.progressAt("t0", program)).isEqualTo(3 * HOUR);
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+
+    TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("A v1"));
+  }
+
+  @Test
+  void aProgramThatIsEvaluatedAfreshGivesNothingBelowItsProgress() {
+    Deployment program = admin.deploy("scans", COUNT);
+    fleet.scan("A", "d000", 2_000, "arrive");
+    fleet.scan("B", "d001", 2_000, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.world.run(20_000);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    writeOff();
+    WrittenOffSites lost = WrittenOffSites.of(fleet.catalog.fleet());
+    assertThat(lost.missedBy(program, 2 * HOUR)).containsExactly("d001");
+    assertThat(lost.missedBy(program, 2 * HOUR + 1)).isEmpty();
+
+    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 2, Optional.empty()));
+    fleet.world.run(20_000);
+
+    assertThat(lost.missedBy(admin.now("scans"), 0)).isEmpty();
+    TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1"));
+  }
+
+  /** The site d001 is destroyed, and the twins' nodes go back to before these events. */
+  private void loseWhatOnlyT2Has(Runnable events) {
+    fleet.close(1_000, "d000", "d001");
+    fleet.world.run(20_000);
+    var first = fleet.tally("t0").disk().copy();
+    var second = fleet.tally("t1").disk().copy();
+    events.run();
+    fleet.world.run(2_000);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.tally("t0").restore(first);
+    fleet.tally("t1").restore(second);
+    fleet.tally("t0").start();
+    fleet.tally("t1").start();
+    fleet.settle();
+  }
+
+  private void writeOff() {
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.close(3 * HOUR, "d000");
+    fleet.world.run(30_000);
+  }
+}
