@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.Topic;
+
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
@@ -36,6 +38,10 @@ class WriteOffPastTest {
           fleet.close(2 * HOUR, "d000", "d001");
         });
     assertThat(admin.rowsAt("t2", program)).containsExactly("2 v1");
+    // The twins go on well before the other nodes have its answers.
+    fleet.world.after(
+        6_000,
+        fleet.world.network().lose(one -> one.topic() == Topic.COPY && one.from().equals("t2")));
 
     writeOff();
 
