@@ -12,6 +12,7 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
@@ -24,6 +25,7 @@ import dev.tallymark.server.http.Routes;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Credentials;
 import dev.tallymark.server.wire.Loop;
+import dev.tallymark.server.wire.Moves;
 import dev.tallymark.server.wire.Switchboard;
 import dev.tallymark.server.wire.Tls;
 import dev.tallymark.server.wire.Transport;
@@ -61,6 +63,7 @@ final class NodeServer {
   private final RecentCloses closes = new RecentCloses();
   private final Meter meter;
   private final Path keyFile;
+  private final Moves moves;
   private final Switchboard board;
   private final Transport transport;
 
@@ -81,6 +84,15 @@ final class NodeServer {
     board =
         new Switchboard(
             loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
+    Path heardMoves = data.resolve(MovedNodes.FILE);
+    moves =
+        new Moves(
+            name,
+            MovedNodes.read(dir.movesFile()).movedAt(),
+            MovedNodes.read(heardMoves).movedAt(),
+            this::isTallyOrOfThisSite,
+            known -> FleetDir.writeJson(heardMoves, new MovedNodes(known)));
+    board.heed(moves);
     meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
     transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }
@@ -126,6 +138,8 @@ final class NodeServer {
 
     Api.addRecentCloses(routes, supervisor, access, closes::json);
     board.heed(() -> membership(supervisor));
+    moves.whenSuperseded(
+        () -> supervisor.retire("it has been moved to another machine, and this is the old one"));
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     loop.execute(() -> config.toCall(self).forEach(transport::stayReachableBy));
@@ -141,6 +155,12 @@ final class NodeServer {
     loop.execute(
         () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
+  }
+
+  private boolean isTallyOrOfThisSite(String peer) {
+    return config.nodes().stream()
+        .filter(node -> node.name().equals(peer))
+        .anyMatch(node -> node.depot().isEmpty() || node.depot().equals(self.depot()));
   }
 
   private static Membership membership(Supervisor<?> supervisor) {

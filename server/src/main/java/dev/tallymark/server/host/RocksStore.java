@@ -1,6 +1,7 @@
 package dev.tallymark.server.host;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Format;
@@ -50,6 +51,7 @@ final class RocksStore implements Store {
   private final Litter litter = new Litter();
   private final AtomicLong written = new AtomicLong();
   private long writtenWhenTidied;
+  private List<DamagedDirectory> damaged = List.of();
 
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
@@ -222,13 +224,20 @@ final class RocksStore implements Store {
     }
   }
 
+  /** Nothing checks a write-ahead log, so what only that holds is first moved into a table file. */
+  @Override
+  public void scrub() {
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(waiting);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+    verify();
+  }
+
   @Override
   public void verify() {
-    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
-      // Nothing checks a write-ahead log, so what only that holds is moved into a table file.
-      if (syncMark != null) {
-        db.flush(waiting);
-      }
+    try {
       db.verifyChecksum();
     } catch (RocksDBException e) {
       throw failure(e);
@@ -281,6 +290,26 @@ final class RocksStore implements Store {
     }
   }
 
+  void standBeside(List<Path> damagedDirectories) {
+    damaged = damagedDirectories.stream().map(it -> new DamagedDirectory(it, settings)).toList();
+  }
+
+  @Override
+  public List<DamagedStore> damagedStores() {
+    return List.copyOf(damaged);
+  }
+
+  @Override
+  public void supersedeDamagedStores() {
+    try {
+      for (DamagedDirectory directory : damaged) {
+        directory.supersede();
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
   @Override
   public Scratch scratch() {
     return scratch;
@@ -288,6 +317,7 @@ final class RocksStore implements Store {
 
   @Override
   public void close() {
+    damaged.forEach(DamagedDirectory::close);
     scratch.close();
     db.close();
     if (syncMark != null) {

@@ -210,19 +210,22 @@ public final class Answers {
         || run.id() <= in(run.priority()).lostThrough();
   }
 
+  /** How far the program's answers may have expired at any node, if none has a later progress. */
+  public long mayHaveExpired(Deployment program, long progress) {
+    long here =
+        byOrigin.get(program.origin()) instanceof AnswerLog log ? log.expiredThrough() : Time.NEVER;
+    OptionalLong kept = keptMillis();
+    return kept.isEmpty() || progress <= Time.NEVER + kept.getAsLong() || progress == Time.FOR_EVER
+        ? here
+        : Math.max(here, progress - kept.getAsLong());
+  }
+
   public long count(Deployment program) {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.length() : 0;
   }
 
   public long progress(Deployment program) {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.progress() : Time.NEVER;
-  }
-
-  /** The program had made this progress under a build that did not store it. */
-  public void restoreProgress(Deployment program, long through) {
-    AnswerLog log = logOf(program);
-    log.progressed(Time.NEVER, through);
-    log.save();
   }
 
   /** Makes the answers of the program with this origin durable, and then tells their progress. */
@@ -273,6 +276,7 @@ public final class Answers {
     }
     if (changed) {
       log.runsAs(program, () -> plans.apply(program));
+      log.runsBeside(() -> program.earlierRuns().stream().map(plans).toList());
       log.setSuspended(
           runs.stream().flatMap(run -> in(run.priority()).stopped(run.id()).stream()).findFirst());
       log.setLane(program.priority());
