@@ -1,20 +1,19 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Lane;
-import java.util.Optional;
-
-import dev.tallymark.node.fleet.Deployment;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 /** A change does not leave running programs waiting, and is not put off in silence. */
 class ChangesThatWouldWaitTest {
@@ -28,7 +27,8 @@ class ChangesThatWouldWaitTest {
   void aFenceBehindWhichNothingWasProposedHoldsNothingWithoutAQuorum() {
     Deployment program = admin.deploy("hit", hits("arrive"));
     List<ReplaceOutcome> outcome = admin.begin(program, hits("depart"), OptionalLong.empty());
-    fleet.world.runUntil(() -> !fleet.catalogOf("t0").current().revisions().fences().isEmpty(), 5_000);
+    fleet.world.runUntil(
+        () -> !fleet.catalogOf("t0").current().revisions().fences().isEmpty(), 5_000);
     fleet.tally("t1").pause();
     fleet.catalog.setDown(true);
 
@@ -42,7 +42,11 @@ class ChangesThatWouldWaitTest {
   void aFenceWhoseChangeIsInDoubtHoldsNothingWithoutAQuorum() {
     Deployment program = admin.deploy("hit", hits("arrive"));
     admin.begin(program, hits("depart"), OptionalLong.empty());
-    fleet.world.runUntil(() -> !fleet.catalogOf("t1").current().revisions().fences().isEmpty() && !fleet.catalogOf("t0").current().revisions().fences().isEmpty(), 5_000);
+    fleet.world.runUntil(
+        () ->
+            !fleet.catalogOf("t1").current().revisions().fences().isEmpty()
+                && !fleet.catalogOf("t0").current().revisions().fences().isEmpty(),
+        5_000);
     List.of("t0", "t1").forEach(node -> fleet.catalog.setCutOff(node, true));
 
     expectItGoesOn(program);

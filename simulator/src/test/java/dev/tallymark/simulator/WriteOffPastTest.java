@@ -1,14 +1,14 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.Topic;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.node.fleet.WrittenOffSites;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A write-off changes nothing that a subscriber has had, at any node (W12). */
 class WriteOffPastTest {

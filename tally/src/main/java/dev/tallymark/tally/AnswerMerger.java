@@ -1,22 +1,21 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.tally.answers.AnswerLane;
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.tally.copy.Fetch;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.WriteOff;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LaneShard;
-import java.util.List;
+import dev.tallymark.tally.answers.AnswerLane;
+import dev.tallymark.tally.answers.WriteOffMerge;
+import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.exchange.Verdict;
-import dev.tallymark.node.fleet.WriteOff;
-import dev.tallymark.node.fleet.WrittenOffSites;
-
-import dev.tallymark.tally.answers.WriteOffMerge;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -122,7 +122,12 @@ class WriteOffIT {
               cluster.node("t2").insist("GET", "/v1/seals/" + seal, "").is(200).json().get("marks"))
           .hasSize(2);
     }
-    assertThat(admin.insist("PUT", "/v1/programs/both/priority", "{\"priority\": \"background\"}").is(422).text()).contains("d002");
+    assertThat(
+            admin
+                .insist("PUT", "/v1/programs/both/priority", "{\"priority\": \"background\"}")
+                .is(422)
+                .text())
+        .contains("d002");
     assertThat(Files.readString(cluster.dir().resolve("logs/t0.audit.jsonl"))).contains("a fire");
     succeed(
         tallymark("depot", "write-off", "-c", cluster.dir(), "d002", "--reason", "again", "--yes"));

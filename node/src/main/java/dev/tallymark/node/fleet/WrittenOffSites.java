@@ -45,7 +45,8 @@ public record WrittenOffSites(List<Site> sites, int shards) {
   }
 
   private static boolean mayHaveFed(WriteOff writeOff, Deployment run, long since) {
-    if (!writeOff.holds() || !(writeOff.survived().get(run.priority()) instanceof SurvivingCloses had)) {
+    if (!writeOff.holds()
+        || !(writeOff.survived().get(run.priority()) instanceof SurvivingCloses had)) {
       return true;
     }
     long latest = had.through().stream().mapToLong(Long::longValue).max().orElse(Time.NEVER);

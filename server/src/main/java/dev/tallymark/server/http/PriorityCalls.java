@@ -1,13 +1,12 @@
 package dev.tallymark.server.http;
 
-import java.util.List;
-import dev.tallymark.node.fleet.WrittenOffSites;
-
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import java.util.List;
 import java.util.Optional;
 
 /** A program's priority, which chooses its lane. */

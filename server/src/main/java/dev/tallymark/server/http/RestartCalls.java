@@ -85,21 +85,22 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         session,
         program,
         later -> {
-            Change proposal = change.apply(later);
-            session.<Catalog.Outcome>await(
-                (machines, done) -> machines.catalog().propose(proposal, done),
-                outcome -> {
-                  if (outcome == Catalog.Outcome.UNKNOWN) {
-                    throw Problem.noQuorum();
-                  }
-                  if (outcome == Catalog.Outcome.REFUSED) {
-                    long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
-                    RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
-                    throw new Problem(
-                        409, "There is no room for its new plan. " + ProgramQuota.RULES);
-                  }
-                  then.run();
-                });});
+          Change proposal = change.apply(later);
+          session.<Catalog.Outcome>await(
+              (machines, done) -> machines.catalog().propose(proposal, done),
+              outcome -> {
+                if (outcome == Catalog.Outcome.UNKNOWN) {
+                  throw Problem.noQuorum();
+                }
+                if (outcome == Catalog.Outcome.REFUSED) {
+                  long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
+                  RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
+                  throw new Problem(
+                      409, "There is no room for its new plan. " + ProgramQuota.RULES);
+                }
+                then.run();
+              });
+        });
   }
 
   private void planFromProgress(

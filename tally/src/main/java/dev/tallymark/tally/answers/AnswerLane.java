@@ -448,7 +448,8 @@ public final class AnswerLane {
       }
 
       if (items.stream()
-          .anyMatch(item -> item instanceof Item.Derived one && !merge.admits(one.tuple().need()))) {
+          .anyMatch(
+              item -> item instanceof Item.Derived one && !merge.admits(one.tuple().need()))) {
         return false;
       }
       var closes = new Batch();

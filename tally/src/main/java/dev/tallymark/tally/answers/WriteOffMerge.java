@@ -3,9 +3,9 @@ package dev.tallymark.tally.answers;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.In;
-import java.util.List;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 

@@ -1,34 +1,33 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.node.fleet.ClosedAhead;
-import dev.tallymark.node.fleet.Planned;
-import java.util.function.Predicate;
-import java.util.SortedMap;
-import dev.tallymark.tally.twin.SwitchedOffDepots;
-import java.util.TreeSet;
-
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
 import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.twin.SwitchedOffDepots;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
