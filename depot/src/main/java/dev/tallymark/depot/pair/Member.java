@@ -6,6 +6,8 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.flow.Reply;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class Member {
   private final Orientation orientation;
   private final LostPairChanges lostChanges;
   private final Failover failover;
+  private final Mending mending;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
@@ -50,6 +53,7 @@ public final class Member {
     peers.follow(site, self.pair());
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
+    mending = new Mending(self, peers, () -> enter(null));
     lostChanges = new LostPairChanges(self, peers);
     failover = new Failover(self, peers, outOfStep, lostChanges, steps);
   }
@@ -81,6 +85,15 @@ public final class Member {
                       self.oldCopies.learn(point);
                       stopIfOldCopy();
                     }));
+  }
+
+  /** A twin has said something about a flow, whether or not this node serves any. */
+  public void heardFromTwin(String from, Route route, Reply reply) {
+    restoreCheck().ifPresent(check -> check.receive(from, route, reply));
+  }
+
+  private Optional<RestoreCheck> restoreCheck() {
+    return session instanceof Reconcile opening ? opening.restoreCheck() : Optional.empty();
   }
 
   public SiteClock time() {
@@ -128,6 +141,10 @@ public final class Member {
     } else if (self.oldCopies.lacking().isPresent()) {
       return Optional.of(
           OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
+    } else if (restoreCheck().isPresent()) {
+      return Optional.of(
+          "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing"
+              .formatted(restoreCheck().get().awaited()));
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");
@@ -169,6 +186,8 @@ public final class Member {
           steps.reset();
         }
       }
+      case Message.Want want -> mending.receive(from.name, want);
+      case Message.Offer offer -> mending.receive(from.name, offer);
       case Message.Heavy(long weight) -> failover.expectHeavyCall(weight);
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
       case Message.Answer(long id, byte[] result) -> listener.answered(id, result);
@@ -243,6 +262,7 @@ public final class Member {
     }
     if (orientation.done() && !self.isMember() && !busy) {
       self.belongTo(beat.log(), true);
+      self.markRestored(false);
       var warm = new Warm(self, owner, beat.committed(), () -> enter(null));
       enter(warm);
       warm.start();
@@ -312,6 +332,9 @@ public final class Member {
     }
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
       enter(null);
+    }
+    if (!isRetired()) {
+      mending.tick(lost != null);
     }
     orientation.tick();
     open();
@@ -409,6 +432,7 @@ public final class Member {
 
     void adopted() {
       lost = null;
+      mending.reconciled();
       failover.reconciled();
     }
 

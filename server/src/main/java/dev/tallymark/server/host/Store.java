@@ -1,6 +1,7 @@
 package dev.tallymark.server.host;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Scratch;
@@ -63,6 +64,11 @@ public interface Store extends AutoCloseable {
   /** Reads every block, to find damage that no other read meets. May run beside the other calls. */
   void verify();
 
+  /** The same for a store that has been written to since it was opened. */
+  default void scrub() {
+    verify();
+  }
+
   /** About how much {@link #verify} has to read. */
   long bytes();
 
@@ -76,6 +82,13 @@ public interface Store extends AutoCloseable {
   default void snapshot(Path directory) {
     throw new UnsupportedOperationException("this store is not in files");
   }
+
+  /** Those that were set aside in the same place. They end with this store. */
+  default List<DamagedStore> damagedStores() {
+    return List.of();
+  }
+
+  default void supersedeDamagedStores() {}
 
   /** It ends with the store. */
   default Scratch scratch() {

@@ -34,7 +34,12 @@ final class AnswerLog {
   record Stored(long position, Relation relation, Tuple tuple, int version) {}
 
   /** The same, without a need for the plan. */
-  record Entry(long position, int output, Tuple tuple, int version) {}
+  record Entry(long position, int output, Tuple tuple, int version) {
+    static Entry read(long position, byte[] stored) {
+      var in = new In(stored);
+      return new Entry(position, in.index(), Tuple.read(in), in.hasMore() ? in.index() : 1);
+    }
+  }
 
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -53,6 +58,7 @@ final class AnswerLog {
   private final Disk disk;
   private final long origin;
   private Supplier<Planned> plan;
+  private Supplier<List<Planned>> earlierPlans = List::of;
   private final long name;
 
   private final Tail tail;
@@ -163,9 +169,24 @@ final class AnswerLog {
     saveIfResumed();
   }
 
+  /** The earlier versions that still run, and so could derive an expired answer again. */
+  void runsBeside(Supplier<List<Planned>> theirPlans) {
+    earlierPlans = theirPlans;
+  }
+
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
   boolean add(int output, Tuple tuple, int ofVersion) {
-    return !hasExpired(tuple.stamp()) && offer(output, tuple, ofVersion);
+    return !hasExpired(tuple.stamp()) && !isSecondGuess(tuple) && offer(output, tuple, ofVersion);
+  }
+
+  /**
+   * Progress has promised that the answers of its time are all here. One that was derived again
+   * without the facts of a lost site is one of those, or false.
+   */
+  private boolean isSecondGuess(Tuple tuple) {
+    return !tuple.need().writtenOff().isEmpty()
+        && tuple.stamp() != Time.NEVER
+        && tuple.stamp() <= progress();
   }
 
   /** The least progress that promises a subscriber has had this answer. */
@@ -284,9 +305,16 @@ final class AnswerLog {
   private void erase(List<Entry> expired) {
     tail.write();
     var batch = new Batch();
-    var lastChance = new LastChance(planned().plan());
+    List<LastChance> chances =
+        Stream.concat(Stream.of(planned()), earlierPlans.get().stream())
+            .map(one -> new LastChance(one.plan()))
+            .toList();
     for (Entry entry : expired) {
-      long last = lastChance.of(entry.output, entry.tuple.values());
+      long last =
+          chances.stream()
+              .mapToLong(one -> one.of(entry.output, entry.tuple.values()))
+              .max()
+              .orElseThrow();
       if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
         Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
         batch.delete(keyAt(entry.position)).put(tombstone.toBytes(), new byte[0]);
@@ -309,13 +337,18 @@ final class AnswerLog {
   }
 
   private boolean append(int output, Tuple tuple, int ofVersion) {
-    return tail.offer(
-        identityOf(output, tuple),
-        output,
-        planned().plan().outputs().get(output),
-        tuple,
-        ofVersion,
-        tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
+    boolean isNew =
+        tail.offer(
+            identityOf(output, tuple),
+            output,
+            planned().plan().outputs().get(output),
+            tuple,
+            ofVersion,
+            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
+    if (!isNew && ofVersion < version) {
+      tail.preferEarlier(identityOf(output, tuple), output, tuple, ofVersion);
+    }
+    return isNew;
   }
 
   /**
@@ -332,17 +365,6 @@ final class AnswerLog {
       }
       saveIfResumed();
       wake();
-    }
-  }
-
-  /**
-   * It has been given all of another node's log, which had come so far. That is saved at once,
-   * since no twin states the progress of a program that is suspended.
-   */
-  void progressedAsCopied(long through) {
-    if (through > progress()) {
-      progressed(Time.NEVER, through);
-      save();
     }
   }
 
@@ -442,9 +464,8 @@ final class AnswerLog {
     List<Disk.Item> stored =
         from < written ? disk.scan(keyAt(from), keyAt(written), max, BYTES_A_READ) : List.of();
     for (Disk.Item item : stored) {
-      var in = new In(item.value());
       long position = ByteBuffer.wrap(item.key()).getLong(item.key().length - Long.BYTES);
-      entries.add(new Entry(position, in.index(), Tuple.read(in), in.hasMore() ? in.index() : 1));
+      entries.add(Entry.read(position, item.value()));
     }
     return entries.isEmpty()
         ? tail.entries(Math.max(from, written), to, max, BYTES_A_READ)

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
@@ -132,7 +131,7 @@ final class ProgramRun {
 
   /** Only the plan that made an answer says which output it belongs to. */
   boolean canAdd() {
-    return planned().unusable().isEmpty();
+    return planned().knowsOutputs();
   }
 
   /** Both twins send each answer, and a restarted one sends some again. */
@@ -158,7 +157,7 @@ final class ProgramRun {
       if (!tenure.includes(answer.tuple().stamp())) {
         continue;
       }
-      int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
+      int output = planned().outputOf(answer.stage(), answer.send());
       if (log.add(output, answer.tuple(), tenure.version())) {
         checkIsAboveProgress(answer.tuple());
         added = true;

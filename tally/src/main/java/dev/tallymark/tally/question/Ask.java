@@ -6,9 +6,11 @@ import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
@@ -23,6 +25,7 @@ import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +63,9 @@ public final class Ask {
   /** The times at which a table that it reads was replaced. */
   private final TreeSet<Long> changes = new TreeSet<>();
 
+  /** The periods that have been asked. */
+  private final List<Predecessor> ended = new ArrayList<>();
+
   private final Set<Identity> given = new HashSet<>();
   private final SortedMap<String, Integer> guesses;
   private final StartPoint covered;
@@ -87,6 +93,8 @@ public final class Ask {
     guesses =
         caller.compute(
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
+    caller.charge(
+        caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of())));
     through = end.orElseGet(() -> closedThrough(caller, streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
@@ -152,6 +160,7 @@ public final class Ask {
     if (reached >= through) {
       return new Question.Batch(answers, batch.state());
     }
+    ended.add(new Predecessor("", 0, revisions.tablesAfter(reached - 1, statics), reached));
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
@@ -185,7 +194,8 @@ public final class Ask {
         new RunScope(
             Math.max(period.until(), -LookBack.LAST_CLOCK - 1),
             revisions.tablesAfter(from.start(), statics),
-            List.of());
+            List.of(),
+            Predecessor.latestOf(ended));
     var startPoint = new StartPoint(from.start(), from.since(), scope);
     return caller.accept(
         source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));

@@ -3,7 +3,9 @@ package dev.tallymark.tally.replace;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -25,6 +27,7 @@ import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -145,6 +148,44 @@ final class RunPlanner {
     return planRuns(program, timeline, chosen, running, start, fleet);
   }
 
+  /** Why the program cannot have this next version, if that could give an expired answer again. */
+  Optional<Failure> repeatsExpiredAnswers(
+      Deployment program, ProgramVersion next, long expiredThrough) {
+    long start = program.requestedStart().start();
+    var judged = new HashSet<>(Set.of(next.source()));
+    for (Timeline.Period period : new Timeline(program.history()).periods().reversed()) {
+      ProgramVersion old = period.version();
+      long forgotten = Math.min(expiredThrough, period.tenure().until());
+      if (Math.max(start, old.from()) < forgotten
+          && judged.add(old.source())
+          && analysisOf(old).orElse(null) instanceof Analysis before
+          && analysisOf(next).orElse(null) instanceof Analysis after
+          && bounded(
+                  new Source(program.name(), next.source()),
+                  STEPS,
+                  () ->
+                      Result.of(
+                          ExpiredAnswers.mayComeAgain(before, forgotten, after, next.from()),
+                          List.of()))
+              .value()
+              .orElse(true)) {
+        return Optional.of(
+            new Failure(
+                ("the new rules could derive again what version %d gave up to %d, but those answers"
+                        + " have expired, so they would come twice. Give a later `start`")
+                    .formatted(old.number(), forgotten)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Analysis> analysisOf(ProgramVersion version) {
+    var source = new Source("program", version.source());
+    return bounded(
+            source, STEPS, () -> Language.check(schemaOf(version), source).then(Analyzer::analyze))
+        .value();
+  }
+
   private static List<Timeline.Period> owing(Timeline timeline, long start) {
     return timeline.periods().stream()
         .filter(one -> one.tenure().until() == Time.FOR_EVER || start < one.tenure().until())
@@ -166,7 +207,7 @@ final class RunPlanner {
               .filter(run -> mayGoOn(run, period, from))
               .findFirst()
               .<Verdict>map(run -> new Draft(run.forDepots().withTenure(period.tenure())))
-              .orElseGet(() -> newRun(program, period, from, fleet));
+              .orElseGet(() -> newRun(program, timeline, period, from, fleet));
       if (!(verdict instanceof Draft(Deployment run))) {
         return verdict;
       }
@@ -185,18 +226,29 @@ final class RunPlanner {
     return run.tenure().version() == period.tenure().version()
         && run.startPoint().start() <= from
         && (run.tenure().equals(period.tenure())
-            || traitsOf(period.version()).filter(Traits::exactStamps).isPresent());
+            || (run.startPoint().scope().predecessors().isEmpty()
+                && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()));
   }
 
-  private Verdict newRun(Deployment program, Timeline.Period period, long from, Fleet fleet) {
+  private Verdict newRun(
+      Deployment program, Timeline timeline, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
-    var scope = new RunScope(period.tenure().until(), version.tables(), outputOrder(program));
+    var scope =
+        new RunScope(
+            period.tenure().until(),
+            version.tables(),
+            outputOrder(program),
+            predecessors(program, timeline, period));
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
     Result<CompiledProgram> result =
         bounded(
-            source, () -> CompiledProgram.compile(schemaOf(version), layout, source, startPoint));
+            source,
+            STEPS * (1 + scope.predecessors().size()),
+            () ->
+                CompiledProgram.compile(
+                    genesis.atRevision(version.schemaRevision()), layout, source, startPoint));
     boolean ends = period.tenure().until() != Time.FOR_EVER;
     String subject =
         ends
@@ -212,11 +264,14 @@ final class RunPlanner {
                   .map(it -> ": " + it.message())
                   .orElse(""));
     }
-    if (fleet.revisions().hasDroppedAny(version.tables().values())) {
+    if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
       return new Failure(
           subject + ", and a table of that time has expired with its facts. Give a later `start`");
     }
     long since = compiled.lookBack().earliest();
+    if (!compiled.lookBack().startPoint().scope().predecessors().isEmpty()) {
+      subject += ", beside the earlier rules for the rows that those were still waiting on";
+    }
     if (!fleet.retention().hasAllSince(since)) {
       return new Failure(
           "%s, which reads the facts from %s on, but those up to %d have expired"
@@ -242,6 +297,25 @@ final class RunPlanner {
             .withTenure(period.tenure()));
   }
 
+  /** The earlier versions that may have ended while they were waiting on a row. */
+  private static List<Predecessor> predecessors(
+      Deployment program, Timeline timeline, Timeline.Period period) {
+    ProgramVersion version = period.version();
+    var earlier = new ArrayList<Predecessor>();
+    for (Timeline.Period one : timeline.periods()) {
+      ProgramVersion old = one.version();
+      long until = one.tenure().until();
+      if (program.requestedStart().start() < until && until <= period.tenure().from()) {
+        boolean same =
+            old.source().equals(version.source())
+                && old.schemaRevision() == version.schemaRevision();
+        earlier.add(
+            new Predecessor(same ? "" : old.source(), old.schemaRevision(), old.tables(), until));
+      }
+    }
+    return Predecessor.latestOf(earlier);
+  }
+
   private List<String> outputOrder(Deployment program) {
     List<String> order = program.startPoint().scope().outputs();
     return order.isEmpty()
@@ -258,6 +332,7 @@ final class RunPlanner {
     Optional<Traits> found =
         bounded(
                 source,
+                STEPS,
                 () ->
                     Language.check(schemaOf(version), source)
                         .then(Analyzer::analyze)
@@ -280,9 +355,9 @@ final class RunPlanner {
   }
 
   /** A program that breaks the compiler breaks only its own request. */
-  private static <T> Result<T> bounded(Source source, Supplier<Result<T>> work) {
+  private static <T> Result<T> bounded(Source source, long steps, Supplier<Result<T>> work) {
     try {
-      return new CompileBudget(STEPS, () -> {}).limit(source, work);
+      return new CompileBudget(steps, () -> {}).limit(source, work);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", source.name(), bug);
       return Result.refused(List.of());
