@@ -8,16 +8,16 @@ import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.Saved;
 import dev.tallymark.seal.Time;
-import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Sees to it that a close ahead of the clock outlasts the depot's being switched off. Any other
@@ -71,23 +71,34 @@ final class AheadCloses {
 
   private void await(long position, long millisLeft, Consumer<Boolean> done) {
     boolean saved =
-        isInCatalog(position) && lanesInUse().allMatch(lane -> lane.saved().position() >= position);
+        isInCatalog(position)
+            && newestPrograms().entrySet().stream()
+                .allMatch(lane -> hasSaved(lane.getKey(), lane.getValue(), position));
     if (saved || millisLeft <= 0) {
       done.accept(saved);
       return;
     }
     // An inquiry voids the answers to the last one, which a slow line may still be carrying.
     if (millisLeft % INQUIRY_MILLIS == 0) {
-      lanesInUse().forEach(Readers::inquire);
+      newestPrograms().keySet().forEach(lane -> lanes.apply(lane).inquire());
     }
     lead.later(LOOK_MILLIS, () -> await(position, millisLeft - LOOK_MILLIS, done));
   }
 
-  private Stream<Readers> lanesInUse() {
-    Collection<Deployment> programs = catalog.current().restartable().toList();
-    return Lane.BY_PRIORITY.stream()
-        .filter(lane -> programs.stream().anyMatch(one -> one.priority() == lane))
-        .map(lanes);
+  /** A checkpoint from before a program was added has nothing of the log for that program. */
+  private boolean hasSaved(Lane lane, long newestProgram, long position) {
+    Saved saved = lanes.apply(lane).saved();
+    return saved.position() >= position && saved.version() >= newestProgram;
+  }
+
+  /** The greatest id in each lane that has programs. */
+  private Map<Lane, Long> newestPrograms() {
+    var newest = new EnumMap<Lane, Long>(Lane.class);
+    catalog
+        .current()
+        .restartable()
+        .forEach(one -> newest.merge(one.priority(), one.id(), Math::max));
+    return newest;
   }
 
   private boolean isInCatalog(long position) {

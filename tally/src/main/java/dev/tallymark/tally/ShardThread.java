@@ -44,6 +44,8 @@ final class ShardThread {
 
   private static final long LONGEST_FOLLOW_MILLIS = 3_000;
 
+  private static final long OPENING_LOOK_MILLIS = 20;
+
   private final Host host;
   private final LaneShard shard;
   private final Alarm following;
@@ -144,6 +146,11 @@ final class ShardThread {
 
   private void followNewest() {
     if (newest == null) {
+      return;
+    }
+    // Otherwise changes that come faster than a depot replies would starve the running programs.
+    if (twin().filter(Twin::isOpeningFlows).isPresent()) {
+      following.within(OPENING_LOOK_MILLIS);
       return;
     }
     Fleet own = newest.inLane(shard.lane());

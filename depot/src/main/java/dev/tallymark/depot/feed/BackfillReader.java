@@ -92,6 +92,7 @@ final class BackfillReader implements Outlink.Cursor {
   /** Where the pass is to end. */
   private long end;
 
+  private LongConsumer whenEnded = _ -> {};
   private boolean ended;
   private boolean sentSinceSeal;
   private Reach sealed = Reach.START;
@@ -136,6 +137,12 @@ final class BackfillReader implements Outlink.Cursor {
     return this;
   }
 
+  /** The listener is told the position at which the pass ends. */
+  BackfillReader whenEnded(LongConsumer listener) {
+    whenEnded = listener;
+    return this;
+  }
+
   @Override
   public void fill(Outflow flow, long now) {
     if (ended) {
@@ -156,6 +163,7 @@ final class BackfillReader implements Outlink.Cursor {
     ended = position >= end;
     seal(flow, writer, now);
     if (ended) {
+      whenEnded.accept(position);
       close();
     } else if (!fuel.isLeft()) {
       again.accept(0);

@@ -66,6 +66,7 @@ final class Feed {
   private final CommittedLog log;
   private final Alarm turn;
   private final BackfillFlows backfills;
+  private final HandOvers handOvers;
   private final Genesis genesis;
   private final Map<TwinName, Outlink> links = new LinkedHashMap<>();
 
@@ -120,6 +121,7 @@ final class Feed {
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
     backfills = new BackfillFlows(host, lane, this::openBackfill);
+    handOvers = new HandOvers(host.clock());
     log.watch(this::logChanged);
   }
 
@@ -276,6 +278,7 @@ final class Feed {
         ? Optional.of(
             new BackfillReader(
                     log, parts(), twin.shard(), order.having(admission.have()), this::fillAgain)
+                .whenEnded(handOvers::passEnded)
                 .countingIn(traffic.apply(order)))
         : Optional.empty();
   }
@@ -356,6 +359,7 @@ final class Feed {
       var reader =
           new LogReader(
                   log, parts(), twin.shard(), order.having(admission.have()), Feed.this::fillAgain)
+              .takingOverAt(handOvers.earliestIn(admission.have()), host.clock().steadyMillis())
               .countingIn(traffic.apply(order));
       readers.put(twin, reader);
       return Optional.of(reader);

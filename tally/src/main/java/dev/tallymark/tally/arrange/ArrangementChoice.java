@@ -101,17 +101,6 @@ final class ArrangementChoice {
         .filter(best -> PREFERENCE.compare(best, reader.current) < 0);
   }
 
-  /** Whether all its readers will soon move on, so that backfilling it further would be wasted. */
-  static boolean isSuperseded(SharedArrangement arrangement, long present) {
-    return arrangement.readers.stream()
-        .allMatch(
-            reader ->
-                reader.successor instanceof SharedArrangement next
-                    && next.floor <= reader.input.floor()
-                    && isNearEnough(
-                        next.backfill.reached(), arrangement.backfill.limit(), present));
-  }
-
   /**
    * Whether an arrangement that has all of history should keep the rows below a floor, because they
    * are few. Without them, each new program that reads everything would have all sent again.

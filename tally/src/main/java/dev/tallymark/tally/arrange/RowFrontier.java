@@ -22,11 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How much of each depot's log each arrangement of a twin has the rows of. */
 final class RowFrontier {
+  /** A depot that may go on, and has not for so long, is no longer waited for. */
+  private static final long STALL_MILLIS = 10_000;
+
   private record Chunk(long arrangement, long position, int firstFact) {}
 
   /** Where and when a backfill began. */
@@ -49,6 +53,9 @@ final class RowFrontier {
     long orderedThrough = -1;
 
     boolean fenced;
+
+    /** By arrangement, since when it has been free to go on, and has stood at one place. */
+    final Map<Long, Outset> stalls = new HashMap<>();
 
     /** Those that the last seal calls far behind, and those of which it says nothing yet. */
     final Set<Long> backfilling = new HashSet<>();
@@ -131,6 +138,7 @@ final class RowFrontier {
     claim.backfilling().stream().filter(arrangements::contains).forEach(source.backfilling::add);
     source.length = whole.length();
     source.outsets.keySet().retainAll(source.backfilling);
+    source.stalls.keySet().retainAll(source.backfilling);
     for (long id : claim.backfilling()) {
       source.outsets.putIfAbsent(id, new Outset(newer.of(id).position(), nowMillis));
     }
@@ -166,19 +174,40 @@ final class RowFrontier {
     return backfilling;
   }
 
-  /** By arrangement, the earliest close among the depots that are heard, and are far behind. */
-  Long2LongMap slowestBackfills(Predicate<String> isHeard) {
+  /**
+   * By arrangement, the earliest close among the depots that are heard, and are far behind. One
+   * that is heard but stands still short of its limit, as behind a one-way fault, does not count.
+   */
+  Long2LongMap slowestBackfills(
+      Predicate<String> isHeard, LongUnaryOperator limits, long nowMillis) {
     var slowest = new Long2LongOpenHashMap();
     sources.forEach(
         (depot, source) -> {
           if (!source.backfilling.isEmpty() && isHeard.test(depot)) {
             for (long id : source.backfilling) {
-              long close = source.arrived.getOrDefault(id, source.coverage.of(id)).horizon();
-              slowest.put(id, Math.min(close, slowest.getOrDefault(id, close)));
+              Reach reach = source.arrived.getOrDefault(id, source.coverage.of(id));
+              long close = reach.horizon();
+              if (!hasStalled(source, id, reach, limits.applyAsLong(id), nowMillis)) {
+                slowest.put(id, Math.min(close, slowest.getOrDefault(id, close)));
+              }
             }
           }
         });
     return slowest;
+  }
+
+  private static boolean hasStalled(
+      Source source, long arrangement, Reach reach, long limit, long nowMillis) {
+    if (reach.horizon() >= limit) {
+      source.stalls.remove(arrangement);
+      return false;
+    }
+    if (source.stalls.get(arrangement) instanceof Outset since
+        && since.position == reach.position()) {
+      return nowMillis - since.millis > STALL_MILLIS;
+    }
+    source.stalls.put(arrangement, new Outset(reach.position(), nowMillis));
+    return false;
   }
 
   /** A silent depot or one that has closed ahead does not move the median. */

@@ -190,7 +190,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       flow.publish();
       if (flow.isOver() || flow.members().isEmpty()) {
         stop(flow);
-        context.frontier.reopen(flow.depot());
+        context.frontier.reopen(flow.depot(), flow.isGivenUp());
         flows.remove(flow.depot());
         passEnded.accept(flow.depot());
       }

@@ -30,9 +30,6 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     void moved(BackfillFlow flow);
   }
 
-  /** A depot greets a twin every two seconds for as long as it serves the flow. */
-  private static final long SILENT_MILLIS = 5_000;
-
   private final Clock clock;
   private final Frontier frontier;
   private final Owner owner;
@@ -100,7 +97,13 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   /** Whether the pass has reached the end of the log, or the depot has stopped serving it. */
   boolean isOver() {
-    return ended || (queue.isEmpty() && clock.steadyMillis() - heardAt > SILENT_MILLIS);
+    return ended || isGivenUp();
+  }
+
+  boolean isGivenUp() {
+    return !ended
+        && queue.isEmpty()
+        && clock.steadyMillis() - heardAt > frontier.passPatienceMillis(depot);
   }
 
   long factsLeft() {

@@ -79,6 +79,14 @@ final class DepotSource implements Inlink.Receiver {
    */
   private static final long UNSERVED_PATIENCE_MILLIS = 15_000;
 
+  /** New orders wait no longer than this for a depot to seal the flow of the last. */
+  private static final long LONGEST_OPENING_MILLIS = 20_000;
+
+  /** A depot greets a twin every two seconds for as long as it serves a backfill. */
+  private static final long FIRST_PASS_PATIENCE_MILLIS = 5_000;
+
+  private static final long LONGEST_PASS_PATIENCE_MILLIS = 80_000;
+
   private final Context context;
   private final String depot;
   private final Stillness stillness;
@@ -92,6 +100,13 @@ final class DepotSource implements Inlink.Receiver {
   /** The end of the last close ahead for which a checkpoint has been asked. */
   private long hurriedFor;
 
+  /** When it was first given an order that it has not answered. */
+  private OptionalLong orderedAt = OptionalLong.empty();
+
+  /** Until then, another order would end its flow before that had carried anything. */
+  private long undisturbedUntil = Long.MIN_VALUE;
+
+  private long passPatienceMillis = FIRST_PASS_PATIENCE_MILLIS;
   private @Nullable Inlink link;
 
   DepotSource(Context context, String depot) {
@@ -146,9 +161,13 @@ final class DepotSource implements Inlink.Receiver {
   /** Whether a close ahead has come since this last said so. */
   boolean hasNewCloseAhead() {
     long end = context.switchedOff.logOf(depot).map(log -> log.end().position()).orElse(0L);
+    ProgramSet programs = context.owner.programs();
+    // A checkpoint from before a program was added has nothing of the log for that program.
     boolean isNew =
-        end > Math.max(hurriedFor, saved.position())
-            && coverage().least(context.owner.programs().size()) >= end;
+        end > hurriedFor
+            && (end > saved.position()
+                || (!programs.isEmpty() && programs.id(programs.size() - 1) > saved.version()))
+            && coverage().least(programs.size()) >= end;
     hurriedFor = isNew ? end : hurriedFor;
     return isNew;
   }
@@ -222,6 +241,37 @@ final class DepotSource implements Inlink.Receiver {
     }
   }
 
+  /** Its flow has been opened anew for other programs or arrangements. */
+  void noteOrder() {
+    if (heard && orderedAt.isEmpty()) {
+      orderedAt = OptionalLong.of(now());
+      undisturbedUntil = now() + LONGEST_OPENING_MILLIS;
+    }
+  }
+
+  /** Whether its newest flow has yet to run for as long as it took to open. */
+  boolean isOpening() {
+    return now() < undisturbedUntil && link != null && !fenced && !isSilent();
+  }
+
+  private void orderAnswered() {
+    orderedAt.ifPresent(at -> undisturbedUntil = Math.min(undisturbedUntil, now() + (now() - at)));
+    orderedAt = OptionalLong.empty();
+  }
+
+  /** How long a pass of a backfill may be silent before it is given up. */
+  long passPatienceMillis() {
+    return passPatienceMillis;
+  }
+
+  /** A pass that was given up while the depot was heard may only have been slow to begin. */
+  void passEnded(boolean givenUp) {
+    passPatienceMillis =
+        givenUp && !isSilent()
+            ? Math.min(2 * passPatienceMillis, LONGEST_PASS_PATIENCE_MILLIS)
+            : FIRST_PASS_PATIENCE_MILLIS;
+  }
+
   @Override
   public byte[] have() {
     progress.opened();
@@ -243,6 +293,7 @@ final class DepotSource implements Inlink.Receiver {
 
   @Override
   public void expired(List<Long> refused, long keptFrom) {
+    orderAnswered();
     List<Long> readers = context.rows.programsRefused(refused, keptFrom);
     if (readers.isEmpty()) {
       context.receiver.moved();
@@ -286,6 +337,7 @@ final class DepotSource implements Inlink.Receiver {
     progress.claimed(claim, context.owner.programs().size(), now());
     Coverage coverage = coverage();
     heard = true;
+    orderAnswered();
     context.furthest.heard(depot, coverage.usual().point());
     context.refusals.forget(depot);
     current |= claim.current();

@@ -136,6 +136,7 @@ final class Frontier implements DepotSource.Owner {
       programs = running;
       remarks.retain(running::contains);
       sources.values().forEach(source -> source.reorder(added));
+      sources.values().forEach(DepotSource::noteOrder);
     }
     switchedOff.follow(fleet);
     switchedOff.joined().forEach(this::enrol);
@@ -159,6 +160,11 @@ final class Frontier implements DepotSource.Owner {
    */
   boolean isDormant() {
     return programs.isEmpty() && fleet.programs().isEmpty() && !place.lane().isAlwaysConnected();
+  }
+
+  /** Whether ordering again now would end some depot's flow before it had carried anything. */
+  boolean isOpeningFlows() {
+    return sources.values().stream().anyMatch(DepotSource::isOpening);
   }
 
   /** Whether an arrangement has come or gone since the flows were ordered. */
@@ -304,8 +310,13 @@ final class Frontier implements DepotSource.Owner {
     }
   }
 
-  /** Has the depot's live flow go on from where the programs are now. */
-  void reopen(String depot) {
+  long passPatienceMillis(String depot) {
+    return source(depot).passPatienceMillis();
+  }
+
+  /** A pass has ended. The depot's live flow goes on from where the programs are now. */
+  void reopen(String depot, boolean passGivenUp) {
+    source(depot).passEnded(passGivenUp);
     source(depot).reorder(ProgramSet.NONE);
   }
 

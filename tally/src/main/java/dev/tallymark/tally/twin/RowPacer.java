@@ -16,6 +16,7 @@ final class RowPacer {
   /** Pacing visits each backfilling arrangement at each depot, so it waits longer for so many. */
   private static final int PLACES_A_MILLI = 400;
 
+  private final Clock clock;
   private final RowIntake rows;
   private final Terms terms;
   private final Supplier<List<String>> depots;
@@ -30,6 +31,7 @@ final class RowPacer {
       Terms terms,
       Supplier<List<String>> depots,
       Predicate<String> isHeard) {
+    this.clock = clock;
     this.rows = rows;
     this.terms = terms;
     this.depots = depots;
@@ -39,7 +41,7 @@ final class RowPacer {
 
   void pace() {
     List<String> all = depots.get();
-    RowPace pace = rows.pace(all, isHeard);
+    RowPace pace = rows.pace(all, isHeard, clock.steadyMillis());
     terms.setRowPace(pace);
     places = (long) all.size() * pace.limits().size();
     if (!pace.equals(RowPace.FREE)) {

@@ -1,0 +1,36 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A checkpoint from before a lane's first program does not let a depot be switched off (N12). */
+class EarlyCloseAheadTest {
+  @Test
+  void aTwinThatRestartsHasTheCloseThatFollowedTheFirstDeploy() {
+    var fleet = new ScriptedFleet(2, 1, 1);
+    fleet.catalog.apply(new Change.RemoveProgram(fleet.deploy("gone", ScriptedFleet.QUIET).id()));
+    // The twin saves that it has no program, and its next checkpoint is nine seconds away.
+    fleet.world.run(31_000 - fleet.world.now());
+    fleet.catalog.apply(new Change.AddProgram("missing", example("missing"), 0, true));
+    Deployment missing = requireNonNull(fleet.catalog.fleet().programs().get("missing"));
+    fleet.scan("done", "d001", HOUR, "delivered");
+    fleet.world.run(500);
+
+    fleet.closeAhead(72 * HOUR, "d001");
+    site("d001").forEach(node -> fleet.member(node).powerCut());
+    fleet.tally("t0").powerCut();
+    fleet.tally("t0").start();
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("lost", "d000", HOUR));
+  }
+}
