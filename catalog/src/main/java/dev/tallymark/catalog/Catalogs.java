@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.seal.In;
 import java.util.List;
 
@@ -60,8 +61,11 @@ public final class Catalogs {
       return true;
     }
     long now = host.clock().wallMillis();
-    return genesis.closeAllowanceMillis().isPresent()
-            || ClosingClock.allowanceOf(fleet, genesis).isPresent()
+    boolean byWall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
+    if (!byWall && expire.through() >= SiteCloses.agreedThrough(fleet, now)) {
+      return false;
+    }
+    return genesis.closeAllowanceMillis().isPresent() || byWall
         ? expire.through() <= now - expire.factsMillis() / 2
         : !Retention.isFarAhead(expire.through(), now);
   }

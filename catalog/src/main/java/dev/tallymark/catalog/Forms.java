@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
@@ -140,6 +141,7 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
       case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
       case Change.ChooseAgain c -> out.octet(76).natural(c.round());
       case Change.ReportOldCopy c -> c.lacks().write(out.octet(70).text(c.depot()));
@@ -185,6 +187,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));

@@ -51,6 +51,7 @@ record Proposal(long id, long basis, Change change) {
           Change.ChooseAgain _,
           Change.CloseAhead _,
           Change.ReportClock _,
+          Change.ReportCloses _,
           Change.Admit _ ->
           Optional.empty();
     };

@@ -7,6 +7,7 @@ import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,8 +15,8 @@ import java.util.TreeMap;
  * Finds the longest prefix of the log that is closed and no later than a time, a slice at a time.
  *
  * <p>A scanner with a wrong clock can send a fact of the year 2099, which would keep all that comes
- * after it. So a few facts that are not closed yet are carried on to the log's end. That is safe
- * because no close before their new place covers them.
+ * after it. So facts that are not closed yet are carried on to the log's end, a few or one entry at
+ * a time. That is safe because no close before their new place covers them.
  */
 final class AgedPrefix {
   private static final long WEIGHT_A_SLICE = 256 << 10;
@@ -30,6 +31,9 @@ final class AgedPrefix {
   private long end;
   private boolean worthwhile;
   private boolean done;
+
+  /** Once it can carry no more, how far it has looked for something that is due behind its end. */
+  private OptionalLong lookedBeyond = OptionalLong.empty();
 
   AgedPrefix(Log log, Streams streams, long through) {
     this.log = log;
@@ -57,12 +61,44 @@ final class AgedPrefix {
     return worthwhile;
   }
 
+  /** Whether it ends only because it can carry no more. */
+  boolean isFull() {
+    return lookedBeyond.isPresent();
+  }
+
   void proceed() {
     List<Mark> marks = log.prefix(log.committed()).marks();
     for (long weight = 0; weight < WEIGHT_A_SLICE && !done; ) {
-      done = end == log.committed() || !takes(log.read(end), marks);
-      weight += done ? 0 : Entries.weight(log.read(end++));
+      if (isFull()) {
+        weight += lookBeyond(lookedBeyond.getAsLong(), marks);
+      } else if (end < log.committed() && takes(log.read(end), marks)) {
+        weight += Entries.weight(log.read(end++));
+      } else {
+        done = !isFull();
+      }
     }
+  }
+
+  /** Carrying the same facts again is worthwhile if they stand in front of others that are due. */
+  private long lookBeyond(long position, List<Mark> marks) {
+    done =
+        worthwhile || position == log.committed() || log.prefix(position + 1).horizon() > through;
+    if (done) {
+      return 0;
+    }
+    Entry entry = log.read(position);
+    if ((entry instanceof Entry.Carried again ? again.facts() : entry)
+        instanceof Entry.Facts taken) {
+      done =
+          taken.rows().stream()
+              .anyMatch(
+                  row ->
+                      isClosed(taken.stream(), row, marks) && !isDue(taken.stream(), row, marks));
+      worthwhile =
+          !done && taken.rows().stream().anyMatch(row -> isDue(taken.stream(), row, marks));
+    }
+    lookedBeyond = OptionalLong.of(position + 1);
+    return Entries.weight(entry);
   }
 
   /** Whether a fact that it would carry has been closed meanwhile. */
@@ -123,8 +159,11 @@ final class AgedPrefix {
     if (kept.isEmpty()) {
       return true;
     }
-    if (kept.stream().anyMatch(row -> isClosed(stream, row, marks))
-        || carriedWeight + Entries.weight(kept) > MAX_CARRIED_WEIGHT) {
+    if (kept.stream().anyMatch(row -> isClosed(stream, row, marks))) {
+      return false;
+    }
+    if (carriedWeight > 0 && carriedWeight + Entries.weight(kept) > MAX_CARRIED_WEIGHT) {
+      lookedBeyond = OptionalLong.of(end);
       return false;
     }
     carriedWeight += Entries.weight(kept);

@@ -15,7 +15,6 @@ import dev.tallymark.seal.Time;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -25,9 +24,6 @@ import java.util.function.Function;
  * meanwhile, and in every twin's checkpoint, for twins that restart.
  */
 final class AheadCloses {
-  /** A longer shutdown is closed for in steps, so that a wrong unit cannot end a depot. */
-  static final long MAX_AHEAD_DAYS = 92;
-
   /** Within the time for which a call is kept. */
   private static final long PATIENCE_MILLIS = 3_000;
 
@@ -55,11 +51,6 @@ final class AheadCloses {
     this.streams = streams;
     this.lead = lead;
     this.lanes = lanes;
-  }
-
-  boolean isTooFar(long through) {
-    return through != Time.FOR_EVER
-        && through > lead.now() + TimeUnit.DAYS.toMillis(MAX_AHEAD_DAYS);
   }
 
   /** To be called once the close is committed. It says whether the fleet has saved it in time. */

@@ -30,6 +30,9 @@ public interface Depot {
    */
   record Expired(List<Integer> lines, long through) implements Reply {}
 
+  /** Nothing was stored, because the new facts at these positions are later than {@code latest}. */
+  record FarAhead(List<Integer> lines, long latest) implements Reply {}
+
   /**
    * Durable on both members: each stream asked for is closed through at least this time. {@code
    * standing} is the least close that they now have, which may be later.

@@ -28,8 +28,11 @@ final class Intake {
     this.secrets = secrets;
   }
 
-  /** {@code now} is the time of day, or {@link Time#NEVER} where closes do not follow it. */
-  Decision append(Request.Append call, long now) {
+  /**
+   * @param now the time of day, or {@link Time#NEVER} where closes do not follow it
+   * @param latest no new fact may have a later clock
+   */
+  Decision append(Request.Append call, long now, long latest) {
     int stream = call.stream();
     long closed = Mark.of(log.marks(), stream).through();
     // Taken for a late one, the retry of an expired fact would be kept, and counted twice.
@@ -41,6 +44,11 @@ final class Intake {
       return new Decision(List.of(), new Depot.Expired(numbers(expired), forgotten));
     }
     BitSet held = log.index().held(keys);
+    BitSet farAhead = keys.after(latest);
+    farAhead.andNot(held);
+    if (!farAhead.isEmpty()) {
+      return new Decision(List.of(), new Depot.FarAhead(numbers(farAhead), latest));
+    }
     BitSet late = keys.through(closed);
     late.andNot(held);
     var fresh = new BitSet();

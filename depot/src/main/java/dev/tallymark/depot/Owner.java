@@ -6,6 +6,7 @@ import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -13,6 +14,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ final class Owner {
   private final LatenessMeter lateness;
   private final AheadCloses aheadCloses;
   private final ClockReporter clockReporter;
+  private final ClosesReporter closesReporter;
+  private final TimeLimits limits;
+  private final Catalog catalog;
+  private final String depot;
 
   /** Only with a wall clock. */
   private @Nullable Closer closer;
@@ -74,7 +80,11 @@ final class Owner {
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
-    reaper = new Reaper(host, catalog, log, streams, lead, readers, () -> closer != null);
+    this.catalog = catalog;
+    depot = site.depot();
+    closesReporter = new ClosesReporter(depot, catalog, log, lead);
+    limits = new TimeLimits(genesis, catalog, lead, () -> closer != null);
+    reaper = new Reaper(host, catalog, log, streams, lead, readers, limits, closesReporter);
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */
@@ -85,11 +95,24 @@ final class Owner {
 
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
+    if (log.length() == 0 && !genesis.fleet().sites().containsKey(depot)) {
+      adoptFleetsClock();
+    }
     closeAll(joinedAt);
     followClockSetting(log.prefix(log.length()).horizon());
     reporter.report();
     lead.whenCommitted(clockReporter::report);
+    lead.whenCommitted(closesReporter::reportEnds);
     catalogChanged();
+  }
+
+  /** The fleet may have left its founding clock. A depot that is configured otherwise stays so. */
+  private void adoptFleetsClock() {
+    OptionalLong present = ClosingClock.allowanceForNewcomer(catalog.current(), genesis);
+    if (genesis.closeAllowanceMillis().equals(genesis.foundingAllowanceMillis())
+        && !present.equals(genesis.closeAllowanceMillis())) {
+      lead.append(List.of(new Entry.ClockSetting(1, present)));
+    }
   }
 
   boolean uses(Lead session) {
@@ -141,12 +164,16 @@ final class Owner {
   }
 
   private void closeAhead(Request.CloseAhead close, Consumer<Response> done) {
-    if (closer != null && aheadCloses.isTooFar(close.through())) {
+    if (close.through() != Time.FOR_EVER && close.through() > limits.latestCloseAhead()) {
       done.accept(
           new Response.Replied(
               new Depot.Refused(
                   "%d is more than %d days ahead: the depot's time is %d"
-                      .formatted(close.through(), AheadCloses.MAX_AHEAD_DAYS, lead.now()))));
+                      .formatted(
+                          close.through(),
+                          TimeUnit.MILLISECONDS.toDays(
+                              limits.latestCloseAhead() - lead.now() + 1_000),
+                          lead.now()))));
       return;
     }
     Intake.Decision decision = intake.close(close.through(), close.streams());
@@ -201,9 +228,9 @@ final class Owner {
 
   private Intake.Decision take(Request.Append append) {
     if (closer == null) {
-      return intake.append(append, Time.NEVER);
+      return intake.append(append, Time.NEVER, limits.latestFact());
     }
-    Intake.Decision decision = intake.append(append, lead.now());
+    Intake.Decision decision = intake.append(append, lead.now(), limits.latestFact());
     lateness.measure(append, decision, lead.now());
     if (!decision.entries().isEmpty()
         && decision.entries().getFirst() instanceof Entry.Facts(int stream, List<byte[]> rows)) {
@@ -215,7 +242,7 @@ final class Owner {
 
   /** No clock shows the end of time by mistake, so a close for ever is always meant. */
   private boolean inTheFuture(long through) {
-    return closer != null && through != Time.FOR_EVER && through > lead.now();
+    return through != Time.FOR_EVER && through > limits.latestClose();
   }
 
   /** Comes before any entry that a member could not read without it. */
@@ -244,6 +271,9 @@ final class Owner {
   private void record(Intake.Decision decision) {
     if (!decision.entries().isEmpty()) {
       lead.append(decision.entries());
+      if (decision.reply() instanceof Depot.Closed closed && closed.through() == Time.FOR_EVER) {
+        lead.whenCommitted(closesReporter::reportEnds);
+      }
     }
   }
 }

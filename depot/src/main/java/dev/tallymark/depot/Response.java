@@ -22,6 +22,8 @@ sealed interface Response {
           out.octet(1).list(late, (line, o) -> o.natural(line));
       case Replied(Depot.Expired(List<Integer> lines, long through)) ->
           out.octet(7).list(lines, (line, o) -> o.natural(line)).signed(through);
+      case Replied(Depot.FarAhead(List<Integer> lines, long latest)) ->
+          out.octet(31).list(lines, (line, o) -> o.natural(line)).signed(latest);
       case Replied(Depot.Closed(long through, long standing)) ->
           out.octet(2).signed(through).signed(standing);
       case Replied(Depot.ClosedAheadReply(Depot.Closed closed, boolean saved)) ->
@@ -57,6 +59,7 @@ sealed interface Response {
               new Depot.Page(
                   in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
       case 7 -> new Replied(new Depot.Expired(in.list(In::index), in.signed()));
+      case 31 -> new Replied(new Depot.FarAhead(in.list(In::index), in.signed()));
       case 8 -> new Counted(Recount.read(in));
       case 9 -> {
         long now = in.signed();

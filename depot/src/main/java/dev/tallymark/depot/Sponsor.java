@@ -6,7 +6,6 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Carries the news of new depots in this depot's log, and then has the catalog admit them (I7).
@@ -25,6 +25,9 @@ import java.util.Set;
 final class Sponsor {
   private static final long TURN_MILLIS = 1000;
   private static final long FAR_AHEAD_DELAY_MILLIS = 15 * TURN_MILLIS;
+
+  /** A close that is further ahead of the time of day may well have a wrong year. */
+  private static final long FAR_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(180);
 
   private final String depot;
   private final Catalog catalog;
@@ -65,7 +68,7 @@ final class Sponsor {
   private boolean hasClosedAhead() {
     long horizon = log.prefix(log.length()).horizon();
     Site own = requireNonNull(catalog.current().sites().get(depot));
-    return Retention.isFarAhead(horizon, lead.now())
+    return horizon > lead.now() + FAR_AHEAD_MILLIS
         || (own.status().closedAhead().isPresent() && horizon > lead.now());
   }
 

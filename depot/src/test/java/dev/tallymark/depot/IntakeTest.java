@@ -54,7 +54,7 @@ class IntakeTest {
   }
 
   private static Intake.Decision append(Intake intake, List<byte[]> rows) {
-    return intake.append(new Request.Append(Scans.SCAN, rows, true), Time.NEVER);
+    return intake.append(new Request.Append(Scans.SCAN, rows, true), Time.NEVER, Time.FOR_EVER);
   }
 
   private static Log emptyLog() {

@@ -78,10 +78,11 @@ class OldLogTest {
     assertThat(log.end()).isEqualTo(end);
     var intake = new Intake(log, new SplittableRandom(1));
     List<byte[]> onTime = IntStream.range(550, 6000).mapToObj(i -> Scans.scan("P" + i, i)).toList();
-    assertThat(intake.append(new Request.Append(Scans.SCAN, onTime, false), Time.NEVER))
+    assertThat(
+            intake.append(new Request.Append(Scans.SCAN, onTime, false), Time.NEVER, Time.FOR_EVER))
         .isEqualTo(new Intake.Decision(List.of(), Rig.acked(onTime.size())));
     List<byte[]> odd = List.of(Scans.scan("future", 1_000_000), Scans.scan("late", 3000));
-    assertThat(intake.append(new Request.Append(Scans.SCAN, odd, true), Time.NEVER))
+    assertThat(intake.append(new Request.Append(Scans.SCAN, odd, true), Time.NEVER, Time.FOR_EVER))
         .isEqualTo(new Intake.Decision(List.of(), Rig.acked(2, 1)));
     assertThat(log.index().advance(Scans.SCAN, log.marks().getFirst(), 5899))
         .isEqualTo(new Mark(5899, 5900));

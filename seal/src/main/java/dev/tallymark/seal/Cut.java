@@ -95,6 +95,11 @@ public final class Cut {
         roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d]);
   }
 
+  /** The same closes, with ticks only up to an earlier time. */
+  public Cut withHorizon(long earlier) {
+    return new Cut(roster, earlier, through.clone());
+  }
+
   public Roster roster() {
     return roster;
   }

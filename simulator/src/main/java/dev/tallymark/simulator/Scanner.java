@@ -199,7 +199,10 @@ final class Scanner {
   }
 
   private void check(List<Fact> facts, int stream, Depot.Reply reply) {
-    Violation.check(!(reply instanceof Depot.Refused), "good facts are not refused", reply);
+    Violation.check(
+        !(reply instanceof Depot.Refused || reply instanceof Depot.FarAhead),
+        "good facts are not refused",
+        reply);
     if (reply instanceof Depot.Expired(List<Integer> lines, long through)) {
       Violation.check(
           through <= depot.closed(stream)

@@ -43,6 +43,15 @@ public final class FactKeys {
     return found;
   }
 
+  /** The rows whose clock is after a time. */
+  public BitSet after(long time) {
+    var found = new BitSet();
+    for (int row = 0; newest > time && row < clocks.length; row++) {
+      found.set(row, clocks[row] > time);
+    }
+    return found;
+  }
+
   /** The rows that are equal to an earlier row of the batch. */
   public BitSet repeats() {
     fillSlots();

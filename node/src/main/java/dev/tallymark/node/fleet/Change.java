@@ -154,6 +154,9 @@ public sealed interface Change {
    */
   record ReportClock(String depot, ClosingClock clock) implements Change {}
 
+  /** The depot has committed these closes. */
+  record ReportCloses(String depot, SiteCloses closes) implements Change {}
+
   /** Begins a {@link WriteOff}. Refused for a depot that has not been admitted. */
   record WriteOffSite(String depot, String reason, String by) implements Change {}
 

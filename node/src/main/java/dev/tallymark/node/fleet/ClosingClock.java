@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * How a depot closes since its clock was last set. The depot's log decides that, and the catalog
@@ -28,8 +29,22 @@ public record ClosingClock(long revision, OptionalLong allowanceMillis) {
    * @return the median allowance, or nothing for a manual clock
    */
   public static OptionalLong allowanceOf(Fleet fleet, Genesis genesis) {
-    List<Site> sites =
-        fleet.sites().values().stream().filter(site -> !site.isWrittenOff()).toList();
+    return allowanceAmong(fleet.sites().values().stream(), genesis);
+  }
+
+  /** The fleet's clock, for a depot that joins. Those that have yet to begin have no say. */
+  public static OptionalLong allowanceForNewcomer(Fleet fleet, Genesis genesis) {
+    return allowanceAmong(
+        fleet.sites().values().stream()
+            .filter(
+                site ->
+                    site.status().clock().isPresent()
+                        || genesis.fleet().sites().containsKey(site.depot())),
+        genesis);
+  }
+
+  private static OptionalLong allowanceAmong(Stream<Site> voters, Genesis genesis) {
+    List<Site> sites = voters.filter(site -> !site.isWrittenOff()).toList();
     long[] byWall =
         sites.stream()
             .flatMapToLong(site -> allowanceAt(site, genesis).stream())

@@ -13,13 +13,15 @@ import java.util.OptionalLong;
  * @param closeAllowanceMillis with a wall clock, how far behind it depots close by themselves
  * @param fleet version 0 of the catalog
  * @param quotas the exception: no answer depends on them, so they may change between starts
+ * @param foundingAllowanceMillis the fleet's own, also at a depot that its clients close
  */
 public record Genesis(
     KnownSchema schemas,
     Map<String, List<byte[]>> statics,
     OptionalLong closeAllowanceMillis,
     Fleet fleet,
-    Quotas quotas) {
+    Quotas quotas,
+    OptionalLong foundingAllowanceMillis) {
   public Genesis {
     statics = statics instanceof KnownStatics ? statics : new KnownStatics(statics);
   }
@@ -38,7 +40,34 @@ public record Genesis(
       OptionalLong closeAllowanceMillis,
       Fleet fleet,
       Quotas quotas) {
-    this(new KnownSchema(schema), statics, closeAllowanceMillis, fleet, quotas);
+    this(
+        new KnownSchema(schema),
+        statics,
+        closeAllowanceMillis,
+        fleet,
+        quotas,
+        closeAllowanceMillis);
+  }
+
+  public Genesis(
+      KnownSchema schemas,
+      Map<String, List<byte[]>> statics,
+      OptionalLong closeAllowanceMillis,
+      Fleet fleet,
+      Quotas quotas) {
+    this(schemas, statics, closeAllowanceMillis, fleet, quotas, closeAllowanceMillis);
+  }
+
+  /** As a depot has it that is left to be closed by its clients, whatever the fleet's clock. */
+  public Genesis closedByClients() {
+    return new Genesis(
+        schemas, statics, OptionalLong.empty(), fleet, quotas, foundingAllowanceMillis);
+  }
+
+  /** As all other nodes have it. */
+  public Genesis asFounded() {
+    return new Genesis(
+        schemas, statics, foundingAllowanceMillis, fleet, quotas, foundingAllowanceMillis);
   }
 
   /** The newest schema that this node has heard of. It can grow between two calls. */
@@ -53,7 +82,13 @@ public record Genesis(
 
   /** The same with a schema that stays at one revision, which this node must have heard of. */
   public Genesis atRevision(int revision) {
-    return new Genesis(schemas.through(revision), statics, closeAllowanceMillis, fleet, quotas);
+    return new Genesis(
+        schemas.through(revision),
+        statics,
+        closeAllowanceMillis,
+        fleet,
+        quotas,
+        foundingAllowanceMillis);
   }
 
   /** The same with a schema that stays as it is now. */

@@ -55,6 +55,16 @@ final class SiteChanges {
     return with(fleet, site, site.status().with(report.clock()));
   }
 
+  static Transition reportCloses(Fleet fleet, Change.ReportCloses report) {
+    if (!(fleet.sites().get(report.depot()) instanceof Site site)) {
+      return Transition.unchanged(fleet, false);
+    }
+    SiteCloses both = site.status().closes().and(report.closes());
+    return both.equals(site.status().closes())
+        ? Transition.unchanged(fleet, true)
+        : with(fleet, site, site.status().with(both));
+  }
+
   static Transition writeOff(Fleet fleet, Change.WriteOffSite change) {
     Site site = fleet.sites().get(change.depot());
     if (site == null || site.joinedAt().isEmpty() || site.isWrittenOff()) {

@@ -19,34 +19,46 @@ public record SiteStatus(
     Optional<ClosedAhead> closedAhead,
     Optional<WriteOff> writeOff,
     Optional<ClosingClock> clock,
-    long sparesSince) {
+    long sparesSince,
+    SiteCloses closes) {
   public static final SiteStatus ORDINARY =
-      new SiteStatus(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), 0);
+      new SiteStatus(
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          0,
+          SiteCloses.UNKNOWN);
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
   private static final int WRITE_OFF_TAG = 3;
   private static final int CLOCK_TAG = 4;
   private static final int SPARES_TAG = 9;
+  private static final int CLOSES_TAG = 17;
 
   SiteStatus lacking(Optional<LogPoint> point) {
-    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince);
+    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince, closes);
   }
 
   SiteStatus with(ClosedAhead ahead) {
-    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock, sparesSince);
+    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes);
   }
 
   SiteStatus with(WriteOff written) {
-    return new SiteStatus(lacks, closedAhead, Optional.of(written), clock, sparesSince);
+    return new SiteStatus(lacks, closedAhead, Optional.of(written), clock, sparesSince, closes);
   }
 
   SiteStatus with(ClosingClock set) {
-    return new SiteStatus(lacks, closedAhead, writeOff, Optional.of(set), sparesSince);
+    return new SiteStatus(lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes);
   }
 
   SiteStatus withSparesSince(long epoch) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch);
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes);
+  }
+
+  SiteStatus with(SiteCloses told) {
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, told);
   }
 
   public void write(Out out) {
@@ -59,6 +71,10 @@ public record SiteStatus(
             SPARES_TAG,
             Optional.of(sparesSince).filter(epoch -> epoch > 0),
             (epoch, o) -> o.natural(epoch))
+        .putIfPresent(
+            CLOSES_TAG,
+            Optional.of(closes).filter(told -> !told.equals(SiteCloses.UNKNOWN)),
+            SiteCloses::write)
         .write(out);
   }
 
@@ -69,6 +85,7 @@ public record SiteStatus(
         fields.get(CLOSED_AHEAD_TAG, ClosedAhead::read),
         fields.get(WRITE_OFF_TAG, WriteOff::read),
         fields.get(CLOCK_TAG, ClosingClock::read),
-        fields.get(SPARES_TAG, In::natural).orElse(0L));
+        fields.get(SPARES_TAG, In::natural).orElse(0L),
+        fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN));
   }
 }

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 
 /** The operator's schema and static data. */
 public final class Inputs {
@@ -39,10 +38,7 @@ public final class Inputs {
             && Files.readAllLines(dir.manualDepotsFile()).stream()
                 .map(String::strip)
                 .anyMatch(node.depot().get()::equals);
-    return manual
-        ? new Genesis(
-            usual.schema(), usual.statics(), OptionalLong.empty(), usual.fleet(), usual.quotas())
-        : usual;
+    return manual ? usual.closedByClients() : usual;
   }
 
   public static Schema schema(Path file) throws IOException {

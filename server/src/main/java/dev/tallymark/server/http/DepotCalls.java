@@ -167,6 +167,9 @@ final class DepotCalls {
               if (reply instanceof Depot.Expired(var lines, long through)) {
                 throw expired(facts.linesOf(lines), through);
               }
+              if (reply instanceof Depot.FarAhead(var lines, long latest)) {
+                throw farAhead(facts.linesOf(lines), latest);
+              }
               if (!(reply instanceof Depot.Acked(int count, var late))) {
                 throw problem(reply);
               }
@@ -190,6 +193,15 @@ final class DepotCalls {
         "The facts on the lines in `late` are older than the retention, so the depot no longer knows"
             + " whether it held them. Nothing was stored. Send the others again.";
     return new Problem(409, detail).with("late", lines).with("expired_through", through);
+  }
+
+  private static Problem farAhead(List<Integer> lines, long latest) {
+    String detail =
+        "Line %d: the fact's time is too far ahead of the depot's, as is that of each line in `far_ahead`."
+            + " Nothing was stored. Check the sender's clock, and send the others again.";
+    return new Problem(400, detail.formatted(lines.getFirst()))
+        .with("far_ahead", lines)
+        .with("latest", latest);
   }
 
   void close(Exchange exchange) {
@@ -346,6 +358,7 @@ final class DepotCalls {
       case Depot.Acked _,
           Depot.Late _,
           Depot.Expired _,
+          Depot.FarAhead _,
           Depot.Closed _,
           Depot.ClosedAheadReply _,
           Depot.ClockState _ ->

@@ -46,6 +46,7 @@ final class Evaluation implements InputOwner {
 
   private final Planned planned;
   private final Gauge gauge;
+  private final TickLimit ticks;
   private final Leash leash;
   private final Arrangements arrangements;
   private final Keeper keeper;
@@ -78,6 +79,7 @@ final class Evaluation implements InputOwner {
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
+    ticks = new TickLimit(planned.plan());
     boolean restoring = saved.hasNext();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -92,7 +94,7 @@ final class Evaluation implements InputOwner {
                   : leash.create(setup, sink);
       if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
           instanceof Engine made) {
-        stages.put(stage, new TallyStage(made));
+        stages.put(stage, new TallyStage(made, ticks));
         extracts.add(planned, stage, made, this);
       }
     }
@@ -173,6 +175,10 @@ final class Evaluation implements InputOwner {
   @Override
   public void stop(String reason) {
     leash.stop(reason);
+  }
+
+  TickLimit ticks() {
+    return ticks;
   }
 
   Gauge gauge() {

@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // A new cut is a new object; comparing would cost as much.
 final class TallyStage {
   private final Engine engine;
+  private final TickLimit ticks;
   private @Nullable Cut given;
+
+  /** What the engine was handed for the cut that was given. */
+  private @Nullable Cut handed;
+
   private @Nullable Cut finished;
 
-  TallyStage(Engine engine) {
+  TallyStage(Engine engine, TickLimit ticks) {
     this.engine = engine;
+    this.ticks = ticks;
     given = last();
+    handed = given;
     finished = given;
   }
 
@@ -37,7 +44,7 @@ final class TallyStage {
   }
 
   boolean awaits(@Nullable Cut cut) {
-    return cut != null && cut != given && engine.awaits(cut);
+    return cut != null && cut != given && engine.awaits(ticks.apply(cut));
   }
 
   /** The engine was at rest, and did not await this cut. */
@@ -51,12 +58,13 @@ final class TallyStage {
    */
   boolean work(Leash leash, @Nullable Cut cut) {
     Cut before = last();
-    if (cut != null && cut != given && before == given) {
+    if (cut != null && cut != given && before == handed) {
       given = cut;
-      engine.advance(cut);
+      handed = ticks.apply(cut);
+      engine.advance(handed);
     }
     boolean done = leash.run(engine);
-    finished = last() == before ? finished : last();
+    finished = last() == before ? finished : last() == handed ? given : last();
     return done && (cut == null || cut == given);
   }
 

@@ -1,0 +1,74 @@
+package dev.tallymark.depot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.SiteCloses;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Tells the catalog of the depot's committed closes, where the other depots must go by them. */
+final class ClosesReporter {
+  private static final long RETRY_MILLIS = 2_000;
+
+  private final String depot;
+  private final Catalog catalog;
+  private final Log log;
+  private final Lead lead;
+  private boolean reportingEnds;
+
+  ClosesReporter(String depot, Catalog catalog, Log log, Lead lead) {
+    this.depot = depot;
+    this.catalog = catalog;
+    this.log = log;
+    this.lead = lead;
+  }
+
+  /** What the catalog has. */
+  SiteCloses known() {
+    return requireNonNull(catalog.current().sites().get(depot)).status().closes();
+  }
+
+  Change.ReportCloses report() {
+    List<Mark> marks = log.prefix(log.committed()).marks();
+    List<Integer> ended =
+        IntStream.range(0, marks.size())
+            .filter(stream -> marks.get(stream).through() == Time.FOR_EVER)
+            .boxed()
+            .toList();
+    boolean hasLeft = !marks.isEmpty() && ended.size() == marks.size();
+    return new Change.ReportCloses(
+        depot, new SiteCloses(hasLeft ? Time.FOR_EVER : leastFinite(marks), ended));
+  }
+
+  /** Of the streams that have been closed, and not for ever. */
+  static long leastFinite(List<Mark> marks) {
+    return marks.stream()
+        .mapToLong(Mark::through)
+        .filter(time -> time != Time.FOR_EVER && time > Time.NEVER / 2)
+        .min()
+        .orElse(Time.NEVER);
+  }
+
+  /** Reports until the catalog knows each stream that is closed for ever, or this session ends. */
+  void reportEnds() {
+    Change.ReportCloses report = report();
+    if (!reportingEnds && !known().endedStreams().containsAll(report.closes().endedStreams())) {
+      reportingEnds = true;
+      catalog.propose(
+          report,
+          _ ->
+              lead.later(
+                  RETRY_MILLIS,
+                  () -> {
+                    reportingEnds = false;
+                    reportEnds();
+                  }));
+    }
+  }
+}

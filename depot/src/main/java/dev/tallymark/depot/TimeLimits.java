@@ -1,0 +1,70 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Retention;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * How far ahead of the site's time of day a fact or a close may be. Neither can be taken back, so
+ * one with a wrong year or a wrong unit must not get into the log.
+ */
+final class TimeLimits {
+  /** More than any mistake of a time zone. */
+  private static final long AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  /** A longer shutdown is closed for in steps, so that a wrong unit cannot end a depot. */
+  private static final long SHUTDOWN_MILLIS = TimeUnit.DAYS.toMillis(92);
+
+  private final Genesis founded;
+  private final Catalog catalog;
+  private final Lead lead;
+  private final BooleanSupplier closesByClock;
+  private long version = -1;
+  private boolean fleetIsOnWallClock;
+
+  TimeLimits(Genesis genesis, Catalog catalog, Lead lead, BooleanSupplier closesByClock) {
+    founded = genesis.asFounded();
+    this.catalog = catalog;
+    this.lead = lead;
+    this.closesByClock = closesByClock;
+  }
+
+  boolean closesByClock() {
+    return closesByClock.getAsBoolean();
+  }
+
+  boolean fleetIsOnWallClock() {
+    Fleet fleet = catalog.current();
+    if (fleet.version() != version) {
+      version = fleet.version();
+      fleetIsOnWallClock = ClosingClock.allowanceOf(fleet, founded).isPresent();
+    }
+    return fleetIsOnWallClock;
+  }
+
+  /** A manual depot in a fleet on the wall clock takes live facts too, as from Kafka. */
+  boolean followsTimeOfDay() {
+    return closesByClock() || fleetIsOnWallClock();
+  }
+
+  long latestFact() {
+    return latest(AHEAD_MILLIS);
+  }
+
+  long latestClose() {
+    return closesByClock() ? lead.now() : latest(AHEAD_MILLIS);
+  }
+
+  long latestCloseAhead() {
+    return latest(SHUTDOWN_MILLIS);
+  }
+
+  private long latest(long aheadMillis) {
+    return followsTimeOfDay() ? lead.now() + aheadMillis : Retention.latestTime(lead.now());
+  }
+}

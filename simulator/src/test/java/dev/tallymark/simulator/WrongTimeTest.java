@@ -1,0 +1,193 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No single scanner or depot can move time for the others (D6, N6). */
+class WrongTimeTest {
+  private static final long DAY = 24 * HOUR;
+  private static final long YEAR = 365 * DAY;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(3, 2, 1);
+
+  @Test
+  void oneDepotsWrongYearExpiresNothingUnderAManualClock() {
+    retain(7 * DAY);
+    for (String depot : List.of("d000", "d001", "d002")) {
+      fleet.scan("P", depot, HOUR, "arrive");
+      fleet.close(2 * HOUR, depot);
+    }
+    fleet.close(Time.FOR_EVER, "d002");
+    fleet.scan("misdated", "d001", 70 * YEAR, "arrive");
+    fleet.close(71 * YEAR, "d001");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+    assertThat(List.of(logStart("d001"), logStart("d002"))).containsOnly(0L);
+
+    fleet.close(9 * DAY, "d000");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isBetween(DAY, 2 * DAY);
+    assertThat(logStart("d002")).isPositive();
+  }
+
+  @Test
+  void theLastOpenDepotCannotExpireTheFactsOfThoseThatHaveLeft() {
+    retain(7 * DAY);
+    fleet.scan("P", "d002", 1, "arrive");
+    fleet.close(Time.FOR_EVER, "d000", "d002");
+    fleet.scan("misdated", "d001", 70 * YEAR, "arrive");
+    fleet.close(71 * YEAR, "d001");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+  }
+
+  @Test
+  void aManualDepotOfAFleetOnTheWallClockRefusesWhatIsOverADayAhead() {
+    for (String depot : List.of("d000", "d002")) {
+      fleet.catalog.apply(new Change.ReportClock(depot, new ClosingClock(1, OptionalLong.of(0))));
+    }
+    fleet.settle();
+
+    assertThat(append(HOUR, 2 * DAY, 70 * YEAR))
+        .isInstanceOfSatisfying(
+            Depot.FarAhead.class, reply -> assertThat(reply.lines()).containsExactly(1, 2));
+    assertThat(reply((node, done) -> node.close(2 * DAY, Depot.ALL_STREAMS, done)))
+        .isInstanceOf(Depot.Refused.class);
+    assertThat(reply((node, done) -> node.closeAhead(93 * DAY, Depot.ALL_STREAMS, done)))
+        .isInstanceOf(Depot.Refused.class);
+    var log = fleet.member("d001-a").node().log();
+    for (long position = 0; position < log.length(); position++) {
+      assertThat(log.read(position)).isNotInstanceOfAny(Entry.Facts.class, Entry.Close.class);
+    }
+
+    assertThat(append(HOUR, 23 * HOUR)).isInstanceOf(Depot.Acked.class);
+    fleet.close(23 * HOUR, "d001");
+    fleet.closeAhead(14 * DAY, "d001");
+  }
+
+  @Test
+  void underAManualClockOnlyAWrongUnitIsRefused() {
+    assertThat(append(50_000 * YEAR)).isInstanceOf(Depot.FarAhead.class);
+    assertThat(reply((node, done) -> node.close(50_000 * YEAR, Depot.ALL_STREAMS, done)))
+        .isInstanceOf(Depot.Refused.class);
+    assertThat(append(70 * YEAR)).isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
+  void largeUploadsOfFutureScansDoNotStopExpiry() {
+    retain(7 * DAY);
+    for (int upload = 0; upload < 3; upload++) {
+      String prefix = "misdated parcel of upload " + upload + ", number ";
+      fleet.scans(
+          IntStream.range(0, 5_000).mapToObj(i -> prefix + i).toList(),
+          "d001",
+          70 * YEAR,
+          "arrive");
+    }
+    for (int round = 0; round < 3; round++) {
+      fleet.scan("P" + round, "d001", round * 10 * DAY + 1, "arrive");
+      var log = fleet.member("d001-a").node().log();
+      long length = log.length();
+      fleet.close((round + 1) * 10 * DAY, "d000", "d001", "d002");
+      fleet.world.run(60_000);
+      assertThat(logStart("d001")).isGreaterThanOrEqualTo(length);
+
+      long start = logStart("d001");
+      fleet.world.run(20_000);
+      assertThat(logStart("d001")).as("at rest").isEqualTo(start);
+    }
+  }
+
+  @Test
+  void aHolidayDoesNotMakeTheTicksOfAProgramThatWaitsForEveryDepot() {
+    assertGoesOnThroughAHoliday("!{ scan{at: t}, w <= t, t < w + 1m }");
+  }
+
+  @Test
+  void norThoseOfOneThatWaitsForAnotherDepot() {
+    assertGoesOnThroughAHoliday("!{ scan{depot: \"d000\", at: t}, w <= t, t < w + 1m }");
+  }
+
+  @Test
+  void norThoseOfACountThatTheDepotsShare() {
+    assertGoesOnThroughAHoliday("c = count : { scan{at: t}, bucket(t, 1m) = w }, c < 5");
+  }
+
+  @Test
+  @KnownBug("the state during the holiday")
+  void norThoseOfOneThatWaitsForAGroupOfDepots() {
+    assertGoesOnThroughAHoliday(
+        "route_stop(r, _), !{ scan{depot: d, at: t}, route_stop(r, d), w <= t, t < w + 1m }");
+  }
+
+  private void assertGoesOnThroughAHoliday(String point) {
+    Deployment idle =
+        fleet.deploy(
+            "idle",
+            """
+            .decl line(n: number)
+            line(1). line(2). line(3).
+            .decl idle(n: number, minute: time)
+            .output idle
+            idle(n, w) :- line(n), tick(1m, w), %s.
+            """
+                .formatted(point));
+    fleet.close(14 * DAY, "d002");
+    fleet.close(HOUR - 1, "d000", "d001");
+    assertThat(fleet.answers("t0", idle).size()).isEqualTo(3 * 60);
+
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.tally("t0").call(node -> node.usage(idle, usage::add));
+    fleet.settle();
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes())
+        .as("the state during the holiday")
+        .isLessThan(256 << 10);
+
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.close(2 * HOUR - 1, "d000", "d001");
+    assertThat(fleet.answers("t0", idle).size()).isEqualTo(3 * 120);
+  }
+
+  private void retain(long millis) {
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(millis), OptionalLong.empty()));
+  }
+
+  private long logStart(String depot) {
+    return fleet.member(depot + "-a").node().log().start();
+  }
+
+  private Depot.Reply append(Long... times) {
+    List<byte[]> rows =
+        List.of(times).stream()
+            .map(at -> Values.encode(List.of("P", "d001", at, "r", "arrive", 0L, "a signer")))
+            .toList();
+    return reply((node, done) -> node.append(0, rows, false, done));
+  }
+
+  /** Through the replica, so that the reply crosses the wire. */
+  private Depot.Reply reply(BiConsumer<Depot, Consumer<Depot.Reply>> call) {
+    var replies = new ArrayList<Depot.Reply>();
+    fleet.member("d001-b").call(node -> call.accept(node, replies::add));
+    fleet.settle();
+    return replies.getFirst();
+  }
+}
