@@ -131,6 +131,12 @@ final class Forms {
         out.octet(BY_CALLER).text(caller.name()).flag(caller.admin());
         writeChange(asked, out.text(caller.tokenHash().orElse("")));
       }
+      case Change.Admit c when !c.endedStreams().isEmpty() ->
+          out.octet(118)
+              .text(c.depot())
+              .signed(c.joinedAt())
+              .text(c.sponsor())
+              .list(c.endedStreams(), (stream, o) -> o.natural(stream));
       case Change.Admit c -> out.octet(73).text(c.depot()).signed(c.joinedAt()).text(c.sponsor());
       case Change.WriteOffSite c -> out.octet(74).text(c.depot()).text(c.reason()).text(c.by());
       case Change.ChooseTwin(long round, WriteOff.Choice choice, var survived) -> {
@@ -188,6 +194,8 @@ final class Forms {
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
+      case 118 ->
+          new Change.Admit(in.text(), in.signed(), in.text(), List.copyOf(in.list(In::index)));
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));

@@ -36,14 +36,17 @@ final class ClosesReporter {
 
   Change.ReportCloses report() {
     List<Mark> marks = log.prefix(log.committed()).marks();
-    List<Integer> ended =
-        IntStream.range(0, marks.size())
-            .filter(stream -> marks.get(stream).through() == Time.FOR_EVER)
-            .boxed()
-            .toList();
+    List<Integer> ended = endedStreams(marks);
     boolean hasLeft = !marks.isEmpty() && ended.size() == marks.size();
     return new Change.ReportCloses(
         depot, new SiteCloses(hasLeft ? Time.FOR_EVER : leastFinite(marks), ended));
+  }
+
+  static List<Integer> endedStreams(List<Mark> marks) {
+    return IntStream.range(0, marks.size())
+        .filter(stream -> marks.get(stream).through() == Time.FOR_EVER)
+        .boxed()
+        .toList();
   }
 
   /** Of the streams that have been closed, and not for ever. */

@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
@@ -121,8 +122,21 @@ final class Owner {
 
   void catalogChanged() {
     recordSchema();
+    endStreamsAsAdmitted();
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
+  }
+
+  /** Answers that knew nothing of a newcomer may have relied on these closes for ever (I7). */
+  private void endStreamsAsAdmitted() {
+    List<Integer> open =
+        closesReporter.known().endedStreams().stream()
+            .filter(stream -> stream < streams.count())
+            .filter(stream -> Mark.of(log.marks(), stream).through() != Time.FOR_EVER)
+            .toList();
+    if (!open.isEmpty() && !genesis.fleet().sites().containsKey(depot)) {
+      record(intake.close(Time.FOR_EVER, open));
+    }
   }
 
   /** A scanner has been told to try again, so its facts are still to come. */

@@ -1,20 +1,54 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.node.link.Saved;
-import dev.tallymark.seal.Out;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Enumeration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 
 /** Those who read a depot's log in one lane, as one who wants to shorten it sees them. */
 public interface Readers {
-  /** A stateful part, as it is after the entries before a position. */
-  record Snapshot(long position, byte[] state) {
-    /** Joins the pieces of a state that was written into a log, given the last of them. */
+  /**
+   * A stateful part, as it is after the entries before a position. It may be as large as the heap,
+   * so it is never in memory as a whole.
+   *
+   * @param pieces none if the part has no state
+   * @param piece reads one by its number. It gives nothing if the program has gone meanwhile.
+   */
+  record Snapshot(long position, int pieces, IntFunction<Optional<byte[]>> piece) {
+    /** A state that was written into a log, given the last of its pieces. */
     public static Snapshot of(Entry.State last, LongFunction<Entry> log) {
-      var whole = new Out();
-      last.earlier().forEach(at -> whole.raw(((Entry.State) log.apply(at)).piece()));
-      return new Snapshot(last.position(), whole.raw(last.piece()).toBytes());
+      List<Long> earlier = last.earlier();
+      return new Snapshot(
+          last.position(),
+          earlier.isEmpty() && last.piece().length == 0 ? 0 : earlier.size() + 1,
+          number ->
+              Optional.of(
+                  number == earlier.size()
+                      ? last.piece()
+                      : ((Entry.State) log.apply(earlier.get(number))).piece()));
+    }
+
+    public InputStream open() {
+      return new SequenceInputStream(
+          new Enumeration<InputStream>() {
+            private int next;
+
+            @Override
+            public boolean hasMoreElements() {
+              return next < pieces;
+            }
+
+            @Override
+            public InputStream nextElement() {
+              return new ByteArrayInputStream(piece.apply(next++).orElseThrow());
+            }
+          });
     }
   }
 

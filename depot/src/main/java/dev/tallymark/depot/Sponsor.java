@@ -7,7 +7,6 @@ import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -73,27 +72,60 @@ final class Sponsor {
   }
 
   private void sponsor(String newcomer) {
-    if (requireNonNull(catalog.current().sites().get(newcomer)).joinedAt().isEmpty()) {
-      news(newcomer).ifPresent(join -> lead.whenCommitted(() -> admit(join)));
+    if (requireNonNull(catalog.current().sites().get(newcomer)).joinedAt().isPresent()) {
+      return;
     }
-  }
-
-  /** Empty if a stream is closed for ever, since no time is above that. */
-  private Optional<Entry.Join> news(String newcomer) {
     CommittedLog.Prefix all = log.prefix(log.length());
-    Optional<Entry.Join> told =
-        all.joins().stream().filter(join -> join.depot().equals(newcomer)).findFirst();
-    if (told.isPresent() || all.marks().stream().anyMatch(m -> m.through() == Time.FOR_EVER)) {
-      return told;
+    if (newsIn(all, newcomer).isEmpty()) {
+      int ended = ClosesReporter.endedStreams(all.marks()).size();
+      if (ended > 0 && ended == all.marks().size()) {
+        return; // It has left, and no time is above its closes.
+      }
+      if (!othersHaveEnded(ended)) {
+        lead.later(TURN_MILLIS, () -> sponsor(newcomer));
+        return;
+      }
+      lead.append(List.of(new Entry.Join(newcomer, all.horizon())));
     }
-    var join = new Entry.Join(newcomer, all.horizon());
-    lead.append(List.of(join));
-    return Optional.of(join);
+    lead.whenCommitted(() -> admit(newcomer));
   }
 
-  private void admit(Entry.Join join) {
+  /**
+   * The newcomer begins with the streams closed for ever that its sponsor has closed so. That
+   * cannot be undone, so a depot that has ended fewer is waited for, even if it is silent.
+   */
+  private boolean othersHaveEnded(int streams) {
+    return catalog.current().sites().values().stream()
+        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+        .filter(site -> !site.depot().equals(depot))
+        .allMatch(site -> site.status().closes().endedStreams().size() >= streams);
+  }
+
+  private static Optional<Entry.Join> newsIn(CommittedLog.Prefix prefix, String newcomer) {
+    return prefix.joins().stream().filter(join -> join.depot().equals(newcomer)).findFirst();
+  }
+
+  /**
+   * The shortest prefix that has the news. What was closed only later does not bind the newcomer.
+   */
+  private CommittedLog.Prefix throughNews(String newcomer) {
+    long low = log.start();
+    for (long high = log.length(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (newsIn(log.prefix(middle), newcomer).isPresent()) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return log.prefix(low);
+  }
+
+  private void admit(String newcomer) {
+    CommittedLog.Prefix told = throughNews(newcomer);
+    long at = newsIn(told, newcomer).orElseThrow().at();
     catalog.propose(
-        new Change.Admit(join.depot(), join.at(), depot),
-        _ -> lead.later(TURN_MILLIS, () -> sponsor(join.depot())));
+        new Change.Admit(newcomer, at, depot, ClosesReporter.endedStreams(told.marks())),
+        _ -> lead.later(TURN_MILLIS, () -> sponsor(newcomer)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -73,7 +74,10 @@ final class History {
           Entry.Carried _,
           Entry.Expire _ -> {}
       case Entry.Join join ->
-          marks.forEach(mark -> assertThat(join.at()).isGreaterThanOrEqualTo(mark.through()));
+          // No time is above a close for ever, so the newcomer must end such a stream too.
+          marks.stream()
+              .filter(mark -> mark.through() != Time.FOR_EVER)
+              .forEach(mark -> assertThat(join.at()).isGreaterThanOrEqualTo(mark.through()));
     }
     entries.add(entry);
   }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,9 +49,10 @@ class RosterTest {
   }
 
   @Test
-  void aDepotThatClosedInMicrosecondsDoesNotPassThatOnToANewcomer() {
+  void aDepotThatClosedInAWrongYearDoesNotPassThatOnToANewcomer() {
     var rig = new Rig(1, 2, 0, false).serving();
-    rig.close(rig.a, 1_800_000_000_000_000L);
+    assertThat(rig.close(rig.a, 1_800_000_000_000_000L)).isInstanceOf(Depot.Refused.class);
+    assertThat(rig.close(rig.a, 2_000_000_000_000L)).isInstanceOf(Depot.Closed.class);
     rig.close(rig.machine("d001-a"), 70);
     add(rig);
     rig.serving(List.of(rig.machine(NEW + "-a")));
@@ -81,6 +84,50 @@ class RosterTest {
       assertThat(rig.history(NEW).entries().getFirst())
           .isEqualTo(new Entry.Close(List.of(new Mark(at, 0), new Mark(at, 0))));
     }
+  }
+
+  @Test
+  void aStreamThatEveryDepotHasEndedIsEndedForANewcomerToo() {
+    var rig = new Rig(1, 2, 0, false).serving();
+    endSecondStream(rig, rig.a);
+    endSecondStream(rig, rig.machine("d001-a"));
+    Machine<DepotNode> newcomer = add(rig);
+    rig.world.run(10_000);
+
+    assertThat(rig.append(newcomer, scan("P1", 5))).isEqualTo(Rig.acked(1));
+    assertThat(rig.history(NEW).marks().getLast().through()).isEqualTo(Time.FOR_EVER);
+  }
+
+  @Test
+  void aStreamThatASilentDepotStillTakesStaysOpenForANewcomer() {
+    var rig = new Rig(1, 2, 0, false).serving();
+    endSecondStream(rig, rig.a);
+    rig.close(rig.machine("d001-a"), 70);
+    rig.machine("d001-a").pause();
+    add(rig);
+    rig.world.run(60_000);
+    rig.machine("d001-a").resume();
+    rig.world.run(20_000);
+
+    assertThat(rig.history(NEW).marks()).containsOnly(new Mark(70, 0));
+  }
+
+  @Test
+  void aNewcomerTakesTheClockThatTheFleetHasNow() {
+    var rig = Rig.manual(0);
+    var wall = new ClosingClock(1, OptionalLong.of(1_000));
+    rig.catalog.apply(new Change.ReportClock(Rig.DEPOT, wall));
+    add(rig);
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(NEW).status().clock()).contains(wall);
+    assertThat(rig.history(NEW).marks().getFirst().through())
+        .isGreaterThan(rig.world.wallMillis() - 3_000);
+  }
+
+  private static void endSecondStream(Rig rig, Machine<DepotNode> at) {
+    at.call(node -> node.close(Time.FOR_EVER, List.of(1), _ -> {}));
+    rig.world.run(1_000);
   }
 
   private static Machine<DepotNode> add(Rig rig) {

@@ -132,8 +132,15 @@ public sealed interface Change {
   /**
    * The news of the depot is committed in another's log. Refused if it was admitted before, or if
    * that other depot is written off.
+   *
+   * @param endedStreams the sponsor had closed these for ever, so the newcomer must begin so too
    */
-  record Admit(String depot, long joinedAt, String sponsor) implements Change {
+  record Admit(String depot, long joinedAt, String sponsor, List<Integer> endedStreams)
+      implements Change {
+    public Admit(String depot, long joinedAt, String sponsor) {
+      this(depot, joinedAt, sponsor, List.of());
+    }
+
     /** As logs from before write-offs have it. */
     public Admit(String depot, long joinedAt) {
       this(depot, joinedAt, "");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -295,7 +296,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (fleet.sites().get(admit.sponsor()) instanceof Site sponsor && sponsor.isWrittenOff()) {
       return unchanged(fleet, false);
     }
-    return withSite(fleet, site.with(site.log(), at), fleet.tokens());
+    SiteStatus status = site.status().with(new SiteCloses(Time.NEVER, admit.endedStreams()));
+    return withSite(fleet, site.with(site.log(), at).with(status), fleet.tokens());
   }
 
   private static Transition extendSchema(Fleet fleet, SchemaChanges next) {
