@@ -914,6 +914,8 @@ components:
         detail: {type: string, description: 'What to do.'}
         line: {type: integer, format: int64, description: 'From 0.'}
         stream: {type: string}
+        far_ahead: {type: array, items: {type: integer, format: int64}, description: 'Lines whose facts are later than `latest`.'}
+        latest: {$ref: '#/components/schemas/Time'}
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
         expired_through: {$ref: '#/components/schemas/Time'}
         cause: {type: string, description: 'Why a site will not serve without an operator.'}

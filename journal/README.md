@@ -190,6 +190,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N10: After a power cut soon after `up`, no node started](n10-a-power-cut-after-up-emptied-the-runtime.md)
 - [N9: A disk that hung stopped its depot beside an idle spare](n9-a-hung-disk-looked-healthy.md)
 - [D2: Damage in a write-ahead log passed for a torn end](d2-damage-passed-for-a-torn-end.md)
+- [N16: a depot forgot to go on after a costly entry](n16-a-depot-forgot-to-go-on.md)
+- [N17: one silent depot and one deploy stopped running programs](n17-a-silent-depot-stopped-running-programs.md)
+- [N7: facts that expired during a backfill stopped a lane](n7-expiry-during-a-backfill-stopped-a-lane.md)
+- [N18: work began again sooner than it could finish](n18-work-began-again-too-soon.md)
+- [N12: `may_switch_off` was true before the twins had saved the close](n12-may-switch-off-came-too-soon.md)
+- [D6: one scanner's wrong year expired the facts of another depot](d6-one-wrong-year-expired-the-facts-of-others.md)
+- [N6: one wrong or early time was believed by the whole fleet](n6-one-wrong-time-was-believed.md)
+- [N13: a new depot never closed, or was never admitted](n13-a-new-depot-never-closed-or-joined.md)
+- [N5: the snapshot before expiry ended a depot's owner](n5-a-snapshot-ended-a-depot.md)
 - [D1: One passing I/O error condemned an intact store](d1-one-io-error-condemned-a-store.md)
 - [W18: a full watch missed the later rows of some keys](w18-a-full-watch-missed-later-rows.md): one Bloom filter was asked, and two had to agree.
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.

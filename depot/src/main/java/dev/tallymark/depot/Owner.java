@@ -15,7 +15,6 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ final class Owner {
     this.catalog = catalog;
     depot = site.depot();
     closesReporter = new ClosesReporter(depot, catalog, log, lead);
-    limits = new TimeLimits(genesis, catalog, lead, () -> closer != null);
+    limits = new TimeLimits(genesis, catalog, log, lead, () -> closer != null);
     reaper = new Reaper(host, catalog, log, streams, lead, readers, limits, closesReporter);
   }
 
@@ -182,11 +181,10 @@ final class Owner {
       done.accept(
           new Response.Replied(
               new Depot.Refused(
-                  "%d is more than %d days ahead: the depot's time is %d"
+                  "%d is more than %s ahead: the depot's time is %d"
                       .formatted(
                           close.through(),
-                          TimeUnit.MILLISECONDS.toDays(
-                              limits.latestCloseAhead() - lead.now() + 1_000),
+                          limits.followsTimeOfDay() ? "92 days" : "a century",
                           lead.now()))));
       return;
     }

@@ -1,11 +1,14 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.seal.Time;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -22,14 +25,16 @@ final class TimeLimits {
 
   private final Genesis founded;
   private final Catalog catalog;
+  private final Log log;
   private final Lead lead;
   private final BooleanSupplier closesByClock;
   private long version = -1;
   private boolean fleetIsOnWallClock;
 
-  TimeLimits(Genesis genesis, Catalog catalog, Lead lead, BooleanSupplier closesByClock) {
+  TimeLimits(Genesis genesis, Catalog catalog, Log log, Lead lead, BooleanSupplier closesByClock) {
     founded = genesis.asFounded();
     this.catalog = catalog;
+    this.log = log;
     this.lead = lead;
     this.closesByClock = closesByClock;
   }
@@ -52,8 +57,13 @@ final class TimeLimits {
     return closesByClock() || fleetIsOnWallClock();
   }
 
+  /** Under a manual clock nothing says which time is wrong, and a fact moves no time. */
   long latestFact() {
-    return latest(AHEAD_MILLIS);
+    // Closes by the clock show how late it is, even if both clocks have since been set back.
+    long closed = closesByClock() ? log.horizon(log.length()) : Time.NEVER;
+    return followsTimeOfDay()
+        ? Math.max(latest(AHEAD_MILLIS), Saturating.add(closed, AHEAD_MILLIS))
+        : Time.FOR_EVER;
   }
 
   long latestClose() {
@@ -65,6 +75,7 @@ final class TimeLimits {
   }
 
   private long latest(long aheadMillis) {
-    return followsTimeOfDay() ? lead.now() + aheadMillis : Retention.latestTime(lead.now());
+    long now = lead.time().latest();
+    return followsTimeOfDay() ? now + aheadMillis : Retention.latestTime(now);
   }
 }

@@ -7,6 +7,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.oracle.Fact;
+import dev.tallymark.seal.Time;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,7 +23,9 @@ final class Scanner {
       IntStream.range(0, Workload.SCHEMA.streams().size()).boxed().toList();
 
   private static final long PATIENCE_MILLIS = 6_000;
-  private static final long PROBE_CLOCK = 1L << 50;
+
+  /** Longer than a run, and within what a depot on the wall clock takes. */
+  private static final long PROBE_AHEAD_MILLIS = 3_600_000;
 
   private interface Call {
     void make(DepotNode depot, Consumer<Depot.Reply> done);
@@ -136,6 +139,8 @@ final class Scanner {
         reply -> {
           if (reply instanceof Depot.Acked) {
             committed.run();
+          } else if (depot.closed(Revisions.NEWEST.streamNumber(Workload.PROBE)) != Time.FOR_EVER) {
+            probe(committed); // Both its clocks have jumped past the probe.
           }
         });
   }
@@ -168,7 +173,7 @@ final class Scanner {
   }
 
   private Fact newProbe() {
-    long clock = PROBE_CLOCK + probes++;
+    long clock = Math.max(0, depot.horizon()) + PROBE_AHEAD_MILLIS + probes++;
     return new Fact(Workload.PROBE, depot.name(), clock, List.of(depot.name(), clock));
   }
 

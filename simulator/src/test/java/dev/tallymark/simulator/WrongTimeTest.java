@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
@@ -84,8 +85,20 @@ class WrongTimeTest {
   }
 
   @Test
-  void underAManualClockOnlyAWrongUnitIsRefused() {
-    assertThat(append(50_000 * YEAR)).isInstanceOf(Depot.FarAhead.class);
+  void oneClockThatIsYearsBehindRefusesNoFact() {
+    fleet.world.setWallMillis(50 * YEAR);
+    for (String depot : List.of("d000", "d002")) {
+      fleet.catalog.apply(new Change.ReportClock(depot, new ClosingClock(1, OptionalLong.of(0))));
+    }
+    fleet.world.network().isolate(site("d001"));
+    fleet.member("d001-a").jumpClock(-50 * YEAR);
+    fleet.settle();
+
+    assertThat(append(50 * YEAR)).isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
+  void underAManualClockOnlyACloseInAWrongUnitIsRefused() {
     assertThat(reply((node, done) -> node.close(50_000 * YEAR, Depot.ALL_STREAMS, done)))
         .isInstanceOf(Depot.Refused.class);
     assertThat(append(70 * YEAR)).isInstanceOf(Depot.Acked.class);

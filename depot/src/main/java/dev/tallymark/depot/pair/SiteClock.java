@@ -66,6 +66,11 @@ public final class SiteClock {
         + Math.clamp(agreed.orElse(earlier), earlier, Math.max(own, partner));
   }
 
+  /** The later of the two clocks, for whoever must not refuse a true time as being ahead. */
+  public long latest() {
+    return clock.steadyMillis() + Math.max(own(), partner);
+  }
+
   /** How far this member's clock is ahead of its partner's. */
   public long gapMillis() {
     return own() - partner;

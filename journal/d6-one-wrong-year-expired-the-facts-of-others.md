@@ -1,0 +1,11 @@
+# D6: one scanner's wrong year expired the facts of another depot
+
+**How it showed.** Under a manual clock, one scan and one close that were 70 years ahead deleted the facts of a depot that had left, and no program that looks back could be added again.
+
+**Cause.** The catalog raised `expired_through` on any one depot's word.
+
+**Fix.** Under a manual clock each depot reports its closes to the catalog, once in each step of expiry. The floor rises only as far as more than half of the open depots have closed, which the depots and the catalog both check. The last open depot of several is held to the time of day. In a fleet on the wall clock, no close ahead of it makes a fact older, at a manual depot either.
+
+**Test.** `WrongTimeTest`.
+
+**Cost.** Under a manual clock nothing expires while half of the open depots have stopped closing, and each step of expiry takes one change of the catalog for each depot. The catalog has a new change, `ReportCloses`, and a new field for each site.

@@ -1,0 +1,11 @@
+# N12: `may_switch_off` was true before the twins had saved the close
+
+**How it showed.** A lane got its first program, and a depot closed ahead. It was switched off on the word of the reply, a twin restarted, and the program waited for the whole holiday.
+
+**Cause.** A checkpoint with no program vouches for the whole log. The depot and the twin both looked only at that position, and not at the version of the catalog that it was saved under.
+
+**Fix.** A checkpoint counts only if it has the newest program of its lane. Otherwise the twin saves at once.
+
+**Test.** `EarlyCloseAheadTest`.
+
+**Cost.** One more checkpoint for such a close.

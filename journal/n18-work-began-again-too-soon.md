@@ -1,0 +1,11 @@
+# N18: work began again sooner than it could finish
+
+**How it showed.** A burst of deploys starved the running programs of a depot that was 300 ms away. Over a line with a round trip of 5 s, a new program never got its history. The hand-over from a backfill could repeat for ever.
+
+**Cause.** Each deploy opened every flow anew, whether or not the last had brought anything. A pass was given up 5 s after it was asked for. And by the time that the live flow took over from a pass, the log had grown so much that the programs counted as far behind again.
+
+**Fix.** A twin follows the catalog again only once each depot that it hears has sealed the last flow, and has had as long again. The patience for a pass doubles with each that is given up while the depot is heard. A depot remembers where passes have ended, and its live flow walks programs from there, however far the log has grown.
+
+**Test.** `SlowLineTest` has all three. Two new squeezes space looks at cohorts, and the other budgets of time, as on a thousand depots.
+
+**Cost.** A change of the catalog that follows a deploy can wait for the slowest depot: for two round trips, for 3 s if it has just fallen silent, and for 20 s at most.

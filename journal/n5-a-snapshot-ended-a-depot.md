@@ -1,0 +1,11 @@
+# N5: the snapshot before expiry ended a depot's owner
+
+**How it showed.** With retention on, a program that kept much at a depot, within its quota, made the owner run out of heap after every restart.
+
+**Cause.** The state was built in one array and copied, outside any quota, on its way into the log and on its way back.
+
+**Fix.** `SnapshotSpool` writes it to the disk in pieces, from where each goes into the log. It is read back piece by piece, into the program's own pages.
+
+**Test.** `SnapshotSpoolTest`.
+
+**Cost.** A state of over 256 KiB is written to the disk once more. The log has the same form.

@@ -1,0 +1,11 @@
+# N7: facts that expired during a backfill stopped a lane
+
+**How it showed.** A new program needed one more column, and a step of expiry came within seconds. Every program of the lane stood still for good, in silence.
+
+**Cause.** The new arrangement was ordered from the oldest fact, so that an older program could move to it. The depot let those facts go, and then refused the whole flow. No reader needed them, so none was blamed and nothing changed.
+
+**Fix.** If no reader of an arrangement needs the expired rows, its floor rises to what the depot has, and it is ordered again.
+
+**Test.** `ExpiryDuringBackfillTest`.
+
+**Cost.** The older program moves later, so both arrangements are kept for up to its window.
