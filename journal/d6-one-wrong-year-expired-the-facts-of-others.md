@@ -4,7 +4,7 @@
 
 **Cause.** The catalog raised `expired_through` on any one depot's word.
 
-**Fix.** Under a manual clock each depot reports its closes to the catalog, once in each step of expiry. The floor rises only as far as more than half of the open depots have closed, which the depots and the catalog both check. The last open depot of several is held to the time of day. In a fleet on the wall clock, no close ahead of it makes a fact older, at a manual depot either.
+**Fix.** Under a manual clock each depot reports its closes to the catalog, once in each step of expiry. The floor rises only as far as more than half of the open depots have closed, which the depots and the catalog both check. Depots that say that they have never closed have no say, and one that is left alone is held to the time of day. In a fleet on the wall clock, no close ahead of it makes a fact older, at a manual depot either.
 
 **Test.** `WrongTimeTest`.
 

@@ -39,7 +39,7 @@ final class ClosesReporter {
     List<Integer> ended = endedStreams(marks);
     boolean hasLeft = !marks.isEmpty() && ended.size() == marks.size();
     return new Change.ReportCloses(
-        depot, new SiteCloses(hasLeft ? Time.FOR_EVER : leastFinite(marks), ended));
+        depot, new SiteCloses(hasLeft ? Time.FOR_EVER : leastFinite(marks), ended, true));
   }
 
   static List<Integer> endedStreams(List<Mark> marks) {

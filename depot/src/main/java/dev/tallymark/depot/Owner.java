@@ -184,7 +184,7 @@ final class Owner {
                   "%d is more than %s ahead: the depot's time is %d"
                       .formatted(
                           close.through(),
-                          limits.followsTimeOfDay() ? "92 days" : "a century",
+                          limits.followsTimeOfDay() ? "92 days" : "1,000 years",
                           lead.now()))));
       return;
     }

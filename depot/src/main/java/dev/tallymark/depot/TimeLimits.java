@@ -7,7 +7,6 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -22,6 +21,9 @@ final class TimeLimits {
 
   /** A longer shutdown is closed for in steps, so that a wrong unit cannot end a depot. */
   private static final long SHUTDOWN_MILLIS = TimeUnit.DAYS.toMillis(92);
+
+  /** Played traffic may run far ahead. A time in microseconds is 50,000 years ahead. */
+  private static final long PLAYED_MILLIS = TimeUnit.DAYS.toMillis(365_000);
 
   private final Genesis founded;
   private final Catalog catalog;
@@ -76,6 +78,6 @@ final class TimeLimits {
 
   private long latest(long aheadMillis) {
     long now = lead.time().latest();
-    return followsTimeOfDay() ? now + aheadMillis : Retention.latestTime(now);
+    return now + (followsTimeOfDay() ? aheadMillis : PLAYED_MILLIS);
   }
 }

@@ -145,10 +145,68 @@ class WrongTimeTest {
   }
 
   @Test
+  void aSmallProgramAnswersForTheWholeHolidayOfARowsOwnDepot() {
+    Deployment idle = deployPerDepot(1, "");
+    fleet.close(DAY - 1, "d002");
+    assertThat(fleet.answers("t0", idle).size()).isEqualTo(24 * 60);
+  }
+
+  @Test
+  void aLargeOneAnswersAsTheTimeComes() {
+    Deployment idle = deployPerDepot(100, "");
+    fleet.close(14 * DAY, "d002");
+    fleet.close(HOUR - 1, "d000", "d001");
+
+    assertThat(fleet.answers("t0", idle).size()).isGreaterThan(201 * 60);
+    assertThat(stateBytes(idle)).isLessThan(32 << 20);
+
+    int before = fleet.answers("t0", idle).size();
+    fleet.close(2 * HOUR - 1, "d000", "d001");
+    assertThat(fleet.answers("t0", idle).size()).isGreaterThanOrEqualTo(before + 200 * 60);
+  }
+
+  @Test
   @KnownBug("the state during the holiday")
-  void norThoseOfOneThatWaitsForAGroupOfDepots() {
-    assertGoesOnThroughAHoliday(
-        "route_stop(r, _), !{ scan{depot: d, at: t}, route_stop(r, d), w <= t, t < w + 1m }");
+  void soDoesOneWithSeveralStages() {
+    Deployment idle =
+        deployPerDepot(
+            100,
+            """
+            .decl again(n: number, parcel: symbol)
+            .output again
+            .decl hop(parcel: symbol, at: time)
+            hop(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 1h.
+            again(1, p) :- hop(p, u), hop(q, u), p != q.
+            """);
+    fleet.close(14 * DAY, "d002");
+    fleet.settle();
+    assertThat(fleet.tally("t0").node().suspended(idle))
+        .as("the state during the holiday")
+        .isEmpty();
+    assertThat(stateBytes(idle)).as("the state during the holiday").isLessThan(32 << 20);
+  }
+
+  /** It has one row at d002, and so many at each other depot. */
+  private Deployment deployPerDepot(int rows, String more) {
+    return fleet.deploy(
+        "idle",
+        """
+        .decl line(n: number, depot: symbol)
+        line(0, "d002").
+        line(n, d) :- route_stop(_, d), d != "d002", n = range(0, %d).
+        .decl idle(n: number, depot: symbol, minute: time)
+        .output idle
+        idle(n, d, w) :- line(n, d), tick(1m, w), !{ scan{depot: d, at: t}, w <= t, t < w + 1m }.
+        """
+                .formatted(rows)
+            + more);
+  }
+
+  private long stateBytes(Deployment program) {
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.tally("t0").call(node -> node.usage(program, usage::add));
+    fleet.settle();
+    return usage.getFirst().meters().orElseThrow().stateBytes();
   }
 
   private void assertGoesOnThroughAHoliday(String point) {
@@ -167,12 +225,7 @@ class WrongTimeTest {
     fleet.close(HOUR - 1, "d000", "d001");
     assertThat(fleet.answers("t0", idle).size()).isEqualTo(3 * 60);
 
-    var usage = new ArrayList<Tally.Usage>();
-    fleet.tally("t0").call(node -> node.usage(idle, usage::add));
-    fleet.settle();
-    assertThat(usage.getFirst().meters().orElseThrow().stateBytes())
-        .as("the state during the holiday")
-        .isLessThan(256 << 10);
+    assertThat(stateBytes(idle)).isLessThan(256 << 10);
 
     fleet.tally("t0").crash();
     fleet.tally("t0").start();

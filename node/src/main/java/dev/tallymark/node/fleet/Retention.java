@@ -25,11 +25,6 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
     return close > now + FAR_AHEAD_MILLIS;
   }
 
-  /** The latest time that is not {@linkplain #isFarAhead far ahead}. */
-  public static long latestTime(long now) {
-    return now + FAR_AHEAD_MILLIS;
-  }
-
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
     return new Retention(facts, answers, expiredThrough);
   }

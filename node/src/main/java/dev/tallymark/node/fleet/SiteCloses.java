@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -11,33 +12,40 @@ import java.util.stream.Stream;
  *
  * @param through it has closed every stream at least so far, which is for ever once it has left
  * @param endedStreams those that it has closed for ever, in ascending order
+ * @param reported false if the depot itself has said nothing yet
  */
-public record SiteCloses(long through, List<Integer> endedStreams) {
-  public static final SiteCloses UNKNOWN = new SiteCloses(Time.NEVER, List.of());
+public record SiteCloses(long through, List<Integer> endedStreams, boolean reported) {
+  public static final SiteCloses UNKNOWN = new SiteCloses(Time.NEVER, List.of(), false);
+
+  /** How far ahead of the time of day the first depot to close is believed. */
+  private static final long FIRST_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /**
    * The fleet's time under a manual clock: how far more than half of the open depots have closed.
-   * So no single depot can move it for the others. One that is left alone is held to the time of
-   * day, since nobody can contradict it.
+   * So no single depot can move it for the others. Those that are known never to have closed have
+   * no say. One that is left alone is held to the time of day, since nobody can contradict it.
    */
   public static long agreedThrough(Fleet fleet, long wallMillis) {
-    List<Site> sites =
+    List<SiteCloses> all =
         fleet.sites().values().stream()
             .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+            .map(site -> site.status().closes())
             .toList();
     long[] open =
-        sites.stream()
-            .mapToLong(site -> site.status().closes().through())
-            .filter(time -> time != Time.FOR_EVER)
+        all.stream()
+            .filter(one -> one.through != Time.FOR_EVER)
+            .filter(one -> one.through != Time.NEVER || !one.reported)
+            .mapToLong(SiteCloses::through)
             .sorted()
             .toArray();
-    if (sites.size() == 1) {
+    if (all.size() == 1) {
       return Time.FOR_EVER;
     }
-    if (open.length <= 1) {
-      return open.length == 0 ? Time.NEVER : Math.min(open[0], wallMillis);
+    if (open.length == 1) {
+      boolean someHaveLeft = all.stream().anyMatch(one -> one.through == Time.FOR_EVER);
+      return Math.min(open[0], wallMillis + (someHaveLeft ? 0 : FIRST_AHEAD_MILLIS));
     }
-    return open[(open.length - 1) / 2];
+    return open.length == 0 ? Time.NEVER : open[(open.length - 1) / 2];
   }
 
   /** Closes never go back, so reports may come in any order. */
@@ -47,14 +55,15 @@ public record SiteCloses(long through, List<Integer> endedStreams) {
         Stream.concat(endedStreams.stream(), other.endedStreams.stream())
             .distinct()
             .sorted()
-            .toList());
+            .toList(),
+        reported || other.reported);
   }
 
   public void write(Out out) {
-    out.signed(through).list(endedStreams, (stream, o) -> o.natural(stream));
+    out.signed(through).list(endedStreams, (stream, o) -> o.natural(stream)).flag(reported);
   }
 
   public static SiteCloses read(In in) {
-    return new SiteCloses(in.signed(), List.copyOf(in.list(In::index)));
+    return new SiteCloses(in.signed(), List.copyOf(in.list(In::index)), in.flag());
   }
 }

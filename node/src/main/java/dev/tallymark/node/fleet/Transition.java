@@ -296,7 +296,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (fleet.sites().get(admit.sponsor()) instanceof Site sponsor && sponsor.isWrittenOff()) {
       return unchanged(fleet, false);
     }
-    SiteStatus status = site.status().with(new SiteCloses(Time.NEVER, admit.endedStreams()));
+    SiteStatus status = site.status().with(new SiteCloses(Time.NEVER, admit.endedStreams(), false));
     return withSite(fleet, site.with(site.log(), at).with(status), fleet.tokens());
   }
 

@@ -46,7 +46,6 @@ final class Evaluation implements InputOwner {
 
   private final Planned planned;
   private final Gauge gauge;
-  private final TickLimit ticks;
   private final Leash leash;
   private final Arrangements arrangements;
   private final Keeper keeper;
@@ -68,6 +67,7 @@ final class Evaluation implements InputOwner {
   Evaluation(
       Planned planned,
       Leash leash,
+      TickLimit ticks,
       Outlet outlet,
       Iterator<InputStream> saved,
       Arrangements arrangements,
@@ -79,7 +79,6 @@ final class Evaluation implements InputOwner {
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
-    ticks = new TickLimit(planned.plan());
     boolean restoring = saved.hasNext();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -177,8 +176,8 @@ final class Evaluation implements InputOwner {
     leash.stop(reason);
   }
 
-  TickLimit ticks() {
-    return ticks;
+  Cut limitTicks(int stage, Cut cut) {
+    return requireNonNull(stages.get(stage)).limit(cut);
   }
 
   Gauge gauge() {

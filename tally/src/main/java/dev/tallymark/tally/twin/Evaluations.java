@@ -343,10 +343,18 @@ final class Evaluations {
       return;
     }
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
+    Planned planned = plans.apply(program);
     running.put(
         id,
         new Evaluation(
-            plans.apply(program), leash, outlet, saved, arrangements, extracts, new Keeper()));
+            planned,
+            leash,
+            new TickLimit(planned, clock),
+            outlet,
+            saved,
+            arrangements,
+            extracts,
+            new Keeper()));
     uncut.add(id);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));

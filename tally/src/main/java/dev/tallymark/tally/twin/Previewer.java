@@ -104,7 +104,7 @@ final class Previewer {
             .forEach(
                 item ->
                     copy.receive(planned.send(item.stage(), item.send()).relation(), item.tuple()));
-        copy.advance(evaluation.ticks().apply(wished));
+        copy.advance(evaluation.limitTicks(question.stage(), wished));
         complete = finish(copy, sent, start);
       } finally {
         if (copy instanceof ArrangedEngine arranged) {

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
 import org.jspecify.annotations.Nullable;
 
 /** One stage of one program on one twin. */
@@ -44,7 +45,12 @@ final class TallyStage {
   }
 
   boolean awaits(@Nullable Cut cut) {
-    return cut != null && cut != given && engine.awaits(ticks.apply(cut));
+    return cut != null && cut != given && (engine.awaits(limit(cut)) || hasTicksLeft(cut));
+  }
+
+  /** The cut, with no more ticks than the engine should make next. */
+  Cut limit(Cut cut) {
+    return ticks.apply(cut, ticksReached(), engine);
   }
 
   /** The engine was at rest, and did not await this cut. */
@@ -58,14 +64,22 @@ final class TallyStage {
    */
   boolean work(Leash leash, @Nullable Cut cut) {
     Cut before = last();
-    if (cut != null && cut != given && before == handed) {
+    if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
-      handed = ticks.apply(cut);
+      handed = limit(cut);
       engine.advance(handed);
     }
     boolean done = leash.run(engine);
     finished = last() == before ? finished : last() == handed ? given : last();
-    return done && (cut == null || cut == given);
+    return done && (cut == null || (cut == given && !hasTicksLeft(cut)));
+  }
+
+  private boolean hasTicksLeft(Cut cut) {
+    return ticks.hasStepLeft(cut, ticksReached(), engine);
+  }
+
+  private long ticksReached() {
+    return handed == null ? Time.NEVER : handed.horizon();
   }
 
   private @Nullable Cut last() {

@@ -4,9 +4,14 @@ import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.HashSet;
@@ -21,33 +26,95 @@ import java.util.stream.Stream;
  * furthest of the closes that such rules wait for, however far ahead some other depot has closed.
  * The engines are given a cut with that horizon, so they keep all that a later tick may meet.
  *
- * <p>The limit depends on the plan and the cut alone, and rises with the cut. So a stage never
+ * <p>That limit depends on the plan and the cut alone, and rises with the cut. So a stage never
  * counts on a tick that an earlier stage, at any shard, has not made.
+ *
+ * <p>Where each row waits for depots of its own, a holiday lets a few rows be decided far ahead,
+ * and the others pile up. So ticks beyond the time of day are made in steps, while the state is
+ * small. Not for a question, which must be complete, nor where a later stage would count on them.
  */
 final class TickLimit {
+  private static final long MAX_BYTES_AHEAD = 16 << 20;
+  private static final int TICKS_A_STEP = 16;
+
   private final Plan plan;
+  private final Clock clock;
   private final List<Wait.Close> closes;
 
-  TickLimit(Plan plan) {
-    this.plan = plan;
+  /** How far the horizon rises at a time, beyond the time of day. For ever if it rises at once. */
+  private final long stepMillis;
+
+  /** No step is spent on the time before this. */
+  private final long firstTick;
+
+  TickLimit(Planned planned, Clock clock) {
+    plan = planned.plan();
+    this.clock = clock;
     closes = plan.ticks() ? closesAroundTicks(plan) : List.of();
+    boolean inSteps =
+        plan.ticks()
+            && plan.stages().size() == 2
+            && !QuestionName.isQuestion(planned.program().name());
+    List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
+    long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
+    stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
+    long since = planned.program().since();
+    firstTick = ticks.stream().mapToLong(tick -> tick.from().orElse(since)).min().orElse(since);
   }
 
-  /** The same object, if the limit makes no difference. */
-  Cut apply(Cut cut) {
-    long limit = closes.isEmpty() ? Time.FOR_EVER : Time.NEVER;
-    for (Wait.Close close : closes) {
-      limit = Math.max(limit, furthest(close, cut));
+  /**
+   * What to hand an engine next. It is the same object if the limit makes no difference.
+   *
+   * @param reached the horizon that the engine has had
+   */
+  Cut apply(Cut cut, long reached, Engine engine) {
+    if (closes.isEmpty()) {
+      return cut;
+    }
+    long limit = furthest(cut, true);
+    if (stepMillis != Time.FOR_EVER) {
+      long due =
+          Math.max(
+              Math.max(reached, firstTick), Math.max(furthest(cut, false), clock.wallMillis()));
+      if (due < limit) {
+        boolean hasRoom = engine.stateBytes() < MAX_BYTES_AHEAD;
+        limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
+      }
     }
     return limit >= cut.horizon() ? cut : cut.withHorizon(limit);
   }
 
-  private long furthest(Wait.Close close, Cut cut) {
+  /** Whether an engine that has finished a cut up to that horizon may take another step at once. */
+  boolean hasStepLeft(Cut cut, long reached, Engine engine) {
+    return stepMillis != Time.FOR_EVER
+        && reached < Math.min(cut.horizon(), furthest(cut, true))
+        && engine.stateBytes() < MAX_BYTES_AHEAD;
+  }
+
+  private static List<Relation.Tick> ticksOf(Plan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.tables().stream())
+        .map(table -> table.relation().kind())
+        .filter(Relation.Tick.class::isInstance)
+        .map(Relation.Tick.class::cast)
+        .toList();
+  }
+
+  /** The latest time through which a wait is met for some row, or else for every row. */
+  private long furthest(Cut cut, boolean forSomeRow) {
+    long furthest = Time.NEVER;
+    for (Wait.Close close : closes) {
+      furthest = Math.max(furthest, furthest(close, cut, forSomeRow));
+    }
+    return furthest;
+  }
+
+  private long furthest(Wait.Close close, Cut cut, boolean forSomeRow) {
     int stream = plan.schema().streamNumber(close.stream());
     return switch (close.owners()) {
       case Wait.Every _ -> cut.through(stream);
       case Wait.One(Term.Symbol(String depot)) -> cut.through(stream, depot);
-      case Wait.One _, Wait.Group _ -> cut.furthest(stream);
+      case Wait.One _, Wait.Group _ -> forSomeRow ? cut.furthest(stream) : cut.through(stream);
     };
   }
 
