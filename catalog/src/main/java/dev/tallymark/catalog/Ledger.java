@@ -39,7 +39,7 @@ final class Ledger {
   Outcome apply(Proposal proposal) {
     Outcome outcome = outcomes.get(proposal.id());
     if (outcome == null) {
-      outcome = isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal.change());
+      outcome = isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal);
       outcomes.put(proposal.id(), outcome);
       if (outcomes.size() > KEPT) {
         outcomes.pollFirstEntry();
@@ -75,8 +75,19 @@ final class Ledger {
     }
   }
 
+  /** For a leader that could not ask every node before it went on from this version. */
+  void skipVersionsAfter(long version) {
+    var _ = change(new Proposal(0, version, new Change.SkipVersions(version)));
+  }
+
   /** Whether it, or its caller's second try, may have happened and been undone already. */
   private boolean isOvertaken(Proposal proposal) {
+    // The change of this pair that won may be among those that were lost.
+    if (proposal.byCurrentRules()
+        && proposal.change() instanceof Change.ChangePair
+        && proposal.basis() < forgottenThrough) {
+      return true;
+    }
     return Proposal.subject(proposal.change())
         .filter(
             subject ->
@@ -84,13 +95,17 @@ final class Ledger {
         .isPresent();
   }
 
-  private Outcome change(Change change) {
+  private Outcome change(Proposal proposal) {
+    Change change = proposal.change();
     Change inner = change instanceof Change.ByCaller asked ? asked.change() : change;
     if (inner instanceof Change.RemoveTally(String node) && voters.contains(node)) {
       return Outcome.REFUSED;
     }
     Fleet before = fleet;
-    Transition transition = Transition.of(before, change, reign);
+    Transition transition =
+        proposal.byCurrentRules()
+            ? Transition.of(before, change, reign)
+            : Transition.withHistoryCounted(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
       switch (inner) {
@@ -101,6 +116,7 @@ final class Ledger {
         case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
+        case Change.SkipVersions _ -> forgottenThrough = fleet.version();
         default -> {}
       }
     }

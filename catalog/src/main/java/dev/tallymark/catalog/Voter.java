@@ -3,6 +3,8 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import io.microraft.Ordered;
@@ -28,6 +30,7 @@ final class Voter implements Transport {
   /** Few, because an entry can hold a whole program, and a rejoin sends them all. */
   static final int SNAPSHOT_EVERY = 32;
 
+  private static final long ASK_AGAIN_MILLIS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
   /** By our clock: a heartbeat every 200 ms at most, and an election after 800 ms without one. */
@@ -45,6 +48,8 @@ final class Voter implements Transport {
 
   private final Host host;
   private final Copy copy;
+  private final Survey survey;
+  private final Catalog catalog;
   private final Turns turns;
   private final Store store;
   private final RaftForms forms;
@@ -56,9 +61,15 @@ final class Voter implements Transport {
 
   private @Nullable RaftNode raft;
 
-  Voter(Host host, Copy copy, Survey survey) {
+  /** The newest fleet that is committed and durable here. The copy may have refused it. */
+  private Fleet committed;
+
+  Voter(Host host, Copy copy, Survey survey, Catalog catalog) {
+    this.survey = survey;
+    this.catalog = catalog;
     this.host = host;
     this.copy = copy;
+    committed = copy.genesis();
     turns = new Turns(host);
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
@@ -130,9 +141,22 @@ final class Voter implements Transport {
             });
   }
 
+  private void learn(Fleet fleet) {
+    committed = fleet;
+    copy.learn(fleet);
+  }
+
+  /** The origin believes the outcome only if it takes the news, so the news must be the newest. */
+  private Delta newsFor(Message.Request request) {
+    if (copy.version() >= committed.version()) {
+      return copy.since(request.version(), request.origin());
+    }
+    Delta whole = Delta.whole(copy.genesis(), committed);
+    return committed.tallies().contains(request.origin()) ? whole : whole.forDepots();
+  }
+
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-    var reply =
-        new Message.Reply(request.id(), outcome, copy.since(request.version(), request.origin()));
+    var reply = new Message.Reply(request.id(), outcome, newsFor(request));
     host.network().send(request.origin(), Topic.CATALOG, reply.encode());
   }
 
@@ -154,11 +178,26 @@ final class Voter implements Transport {
             .setStore(store)
             .setStateMachine(
                 new LedgerMachine(
-                    copy, host.random(), fleet -> turns.whenDurable(() -> copy.learn(fleet))))
+                    copy,
+                    host.random(),
+                    survey.doubtfulAfter(),
+                    fleet -> turns.whenDurable(() -> learn(fleet))))
             .build();
     raft = node;
     turns.take(node::start);
     checkAlive(node);
+    survey.doubtfulAfter().ifPresent(this::skipVersionsAfter);
+  }
+
+  /**
+   * A leader that shares the doubt does so in its first entry. One that stayed up has to be asked.
+   */
+  private void skipVersionsAfter(long version) {
+    if (copy.version() < version + Change.SkipVersions.COUNT) {
+      catalog.propose(
+          new Change.SkipVersions(version),
+          _ -> host.clock().after(ASK_AGAIN_MILLIS, () -> skipVersionsAfter(version)));
+    }
   }
 
   private void receive(String from, Wire.Kind kind, In in) {

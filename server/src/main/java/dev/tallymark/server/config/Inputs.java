@@ -32,13 +32,16 @@ public final class Inputs {
   public static Genesis genesis(FleetDir dir, FleetConfig config, Endpoint node)
       throws IOException {
     Genesis usual = genesis(dir, config);
-    boolean manual =
-        node.depot().isPresent()
-            && Files.exists(dir.manualDepotsFile())
-            && Files.readAllLines(dir.manualDepotsFile()).stream()
-                .map(String::strip)
-                .anyMatch(node.depot().get()::equals);
-    return manual ? usual.closedByClients() : usual;
+    return isListedAsManual(dir, node) ? usual.closedByClients() : usual;
+  }
+
+  /** Whether the node's depot is left to be closed by its clients. */
+  public static boolean isListedAsManual(FleetDir dir, Endpoint node) throws IOException {
+    return node.depot().isPresent()
+        && Files.exists(dir.manualDepotsFile())
+        && Files.readAllLines(dir.manualDepotsFile()).stream()
+            .map(String::strip)
+            .anyMatch(node.depot().get()::equals);
   }
 
   public static Schema schema(Path file) throws IOException {

@@ -23,6 +23,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.Trails;
+import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.twin.Lacks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,6 +55,10 @@ public final class AnswerLane {
   // For guessing what a message will cost: a seal may move the progress of every program.
   private static final int BYTES_AN_ANSWER = 64;
   private static final int PROGRAMS_AN_ANSWER = 32;
+
+  private static final String LATE_ANSWER =
+      "an answer came after the progress that covers it, so subscribers may have missed answers."
+          + " This is a defect in Tallymark";
 
   private static final String LOST = Lacks.reason("no node has all of its answers");
 
@@ -183,8 +188,22 @@ public final class AnswerLane {
   /** No node has the answers that would fill this run's gap, and its facts have expired. */
   public void loseEarlierAnswers(long id) {
     if (runs.get(id) instanceof ProgramRun run && run.speaksForProgram() && run.log().hasGap()) {
-      run.log().setSuspended(Optional.of(LOST));
+      if (followsForgottenVersions(run.program())) {
+        run.log().expireGap();
+      } else {
+        run.log().setSuspended(Optional.of(LOST));
+      }
     }
+  }
+
+  /**
+   * Whether it gives all the answers of the oldest version that the catalog has had room to keep.
+   */
+  private boolean followsForgottenVersions(Deployment run) {
+    return fleet.programs().get(run.name()) instanceof Deployment program
+        && program.history().getFirst().number() > 1
+        && run.resumedFrom()
+            <= new Timeline(program.history()).periods().getFirst().tenure().from();
   }
 
   /** The answers that the lane's twins send for this run go to this log. Says if that is new. */
@@ -193,7 +212,8 @@ public final class AnswerLane {
       known.setTenure(run.tenure());
       return false;
     }
-    runs.put(run.id(), new ProgramRun(run, plans, log, clerk, currentAt.length));
+    runs.put(
+        run.id(), new ProgramRun(run, plans, log, this::suspendForLateAnswer, currentAt.length));
     reports.clear();
     return true;
   }
@@ -350,14 +370,25 @@ public final class AnswerLane {
     List<List<String>> twins =
         IntStream.range(0, fleet.shards().size()).mapToObj(this::twinsThatCount).toList();
     for (Suspended one : suspensions.complete(twins)) {
-      if (runs.get(one.program()) instanceof ProgramRun run
-          && run.stop(one.reason() + fleet.retention().resumable(run.program().since()))) {
-        whenSuspended.accept(one);
-        if (run.speaksForProgram()) {
-          run.log().setSuspended(run.stopped());
-        }
+      if (runs.get(one.program()) instanceof ProgramRun run) {
+        suspend(run, one);
       }
     }
+  }
+
+  private void suspend(ProgramRun run, Suspended one) {
+    if (run.stop(one.reason() + fleet.retention().resumable(run.program().since()))) {
+      whenSuspended.accept(one);
+      if (run.speaksForProgram()) {
+        run.log().setSuspended(run.stopped());
+      }
+    }
+  }
+
+  /** The same answer reaches every node, so to halt on it would stop all programs everywhere. */
+  private void suspendForLateAnswer(ProgramRun run, String what) {
+    host.watchdog().sawDefect(what);
+    suspend(run, new Suspended(run.program().id(), LATE_ANSWER));
   }
 
   /** A node that is handing a shard over may be dead, and nothing would replace it. */
