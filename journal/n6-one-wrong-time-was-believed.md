@@ -8,7 +8,7 @@
 
 A rule that waits for a group of depots, or for one that its row names, may have a few rows due that far, and the engine joins a tick with all its rows at once. So ticks beyond the time of day are made a few at a time, and only while the program keeps less than 16 MiB on that shard. The rest come as their time does.
 
-**Still open.** That holds only for a deployed program with one stage on the shards, since later stages would have to be told how far the first has come. Others that wait for such depots still get every tick.
+**Still open.** That does not hold for a question, or for a program that passes what follows from a tick between shards, since later stages would have to be told how far the first has come. If those wait for such depots, they still get every tick.
 
 **Test.** `WrongTimeTest`, which has the open case as a known bug.
 

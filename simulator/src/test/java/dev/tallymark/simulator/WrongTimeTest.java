@@ -25,7 +25,7 @@ class WrongTimeTest {
   private static final long DAY = 24 * HOUR;
   private static final long YEAR = 365 * DAY;
 
-  private final ScriptedFleet fleet = new ScriptedFleet(3, 2, 1);
+  private ScriptedFleet fleet = new ScriptedFleet(3, 2, 1);
 
   @Test
   void oneDepotsWrongYearExpiresNothingUnderAManualClock() {
@@ -167,16 +167,15 @@ class WrongTimeTest {
 
   @Test
   @KnownBug("the state during the holiday")
-  void soDoesOneWithSeveralStages() {
+  void soDoesOneThatPassesWhatFollowsBetweenShards() {
+    fleet = new ScriptedFleet(3, 2, 2);
     Deployment idle =
         deployPerDepot(
-            100,
+            50,
             """
-            .decl again(n: number, parcel: symbol)
-            .output again
-            .decl hop(parcel: symbol, at: time)
-            hop(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 1h.
-            again(1, p) :- hop(p, u), hop(q, u), p != q.
+            .decl idle_lines(minute: time, lines: number)
+            .output idle_lines
+            idle_lines(w, c) :- idle(_, _, w), c = count : idle(_, _, w).
             """);
     fleet.close(14 * DAY, "d002");
     fleet.settle();

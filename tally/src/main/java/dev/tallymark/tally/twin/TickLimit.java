@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.Engine;
@@ -52,9 +53,7 @@ final class TickLimit {
     this.clock = clock;
     closes = plan.ticks() ? closesAroundTicks(plan) : List.of();
     boolean inSteps =
-        plan.ticks()
-            && plan.stages().size() == 2
-            && !QuestionName.isQuestion(planned.program().name());
+        plan.ticks() && !passesTicksOn(plan) && !QuestionName.isQuestion(planned.program().name());
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
     stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
@@ -118,24 +117,42 @@ final class TickLimit {
     };
   }
 
-  /** The waits of all that follows from a tick, and of all whose tuples are joined with that. */
-  private static List<Wait.Close> closesAroundTicks(Plan plan) {
-    List<Step> steps =
-        plan.stages().stream()
-            .flatMap(stage -> stage.strata().stream())
-            .flatMap(List::stream)
-            .toList();
-    var around = new HashSet<String>();
+  /** Whether a stage on the shards sends a later one something that follows from a tick. */
+  private static boolean passesTicksOn(Plan plan) {
+    Set<String> derived = followingFromTicks(plan);
+    return plan.stages().stream()
+        .skip(1)
+        .flatMap(stage -> stage.sends().stream())
+        .anyMatch(send -> !(send instanceof Send.Answer) && derived.contains(send.relation()));
+  }
+
+  private static List<Step> stepsOf(Plan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.strata().stream())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static Set<String> followingFromTicks(Plan plan) {
+    List<Step> steps = stepsOf(plan);
+    var derived = new HashSet<String>();
     plan.stages().stream()
         .flatMap(stage -> stage.tables().stream())
         .filter(table -> table.relation().kind() instanceof Relation.Tick)
-        .forEach(table -> around.add(table.relation().name()));
-    for (int before = -1; before != around.size(); ) {
-      before = around.size();
+        .forEach(table -> derived.add(table.relation().name()));
+    for (int before = -1; before != derived.size(); ) {
+      before = derived.size();
       steps.stream()
-          .filter(step -> reads(step).anyMatch(around::contains))
-          .forEach(step -> around.add(step.head().relation()));
+          .filter(step -> reads(step).anyMatch(derived::contains))
+          .forEach(step -> derived.add(step.head().relation()));
     }
+    return derived;
+  }
+
+  /** The waits of all that follows from a tick, and of all whose tuples are joined with that. */
+  private static List<Wait.Close> closesAroundTicks(Plan plan) {
+    List<Step> steps = stepsOf(plan);
+    var around = new HashSet<>(followingFromTicks(plan));
     for (int before = -1; before != around.size(); ) {
       before = around.size();
       stepsOf(around, steps).stream().flatMap(TickLimit::drivers).forEach(around::add);
