@@ -33,6 +33,11 @@ final class AnswerStream {
   private boolean spoke;
   private boolean writingPieces;
 
+  /** Whether a batch waits for the disk, and whether there was more to do meanwhile. */
+  private boolean syncing;
+
+  private boolean wokenMeanwhile;
+
   AnswerStream(Session<Tally> session, Supplier<Schema> schema) {
     this.session = session;
     this.schema = schema;
@@ -99,7 +104,8 @@ final class AnswerStream {
 
   private void pump() {
     scheduled = false;
-    if (writingPieces) {
+    if (syncing || writingPieces) {
+      wokenMeanwhile = syncing;
       return;
     }
     exchange.requireValidToken();
@@ -116,8 +122,22 @@ final class AnswerStream {
             .filter(filter::passes)
             .toList();
     if (!events.isEmpty()) {
-      spoke = true;
-      write(schema.get(), events);
+      if (events.stream().mapToLong(Events::textBytes).sum() > MAX_BYTES_AT_ONCE) {
+        exchange.holdForReply(events.stream().mapToLong(Events::heapBytes).sum());
+      }
+      syncing = true;
+      session.<Boolean>await(
+          (_, done) -> source.whenDurable(() -> done.accept(true)), _ -> send(events));
+    }
+  }
+
+  private void send(List<Tally.Event> events) {
+    syncing = false;
+    spoke = true;
+    write(schema.get(), events);
+    if (wokenMeanwhile) {
+      wokenMeanwhile = false;
+      wake();
     }
   }
 
