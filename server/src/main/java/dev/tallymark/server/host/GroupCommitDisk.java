@@ -1,6 +1,7 @@
 package dev.tallymark.server.host;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Scratch;
 import java.util.ArrayList;
@@ -64,6 +65,16 @@ final class GroupCommitDisk implements Disk {
   @Override
   public boolean isChecked() {
     return checked.getAsBoolean();
+  }
+
+  @Override
+  public List<DamagedStore> damagedStores() {
+    return store.damagedStores();
+  }
+
+  @Override
+  public void supersedeDamagedStores() {
+    store.supersedeDamagedStores();
   }
 
   @Override
