@@ -58,7 +58,8 @@ class KafkaSourceIT {
       slow.initTransactions();
       slow.beginTransaction();
       // Once this is in Kafka no later time can be closed, however slow the machine is.
-      slow.send(Site.record("old", 2, scan("opening", "d000", Long.MAX_VALUE >> 12))).get();
+      long later = System.currentTimeMillis() + 43_200_000;
+      slow.send(Site.record("old", 2, scan("opening", "d000", later))).get();
       at = System.currentTimeMillis() - 3_999;
       slow.send(Site.record("old", 2, scan("held", "d000", at))).get();
       Thread.sleep(3_000);

@@ -204,9 +204,10 @@ final class DepotCalls {
 
   private static Problem farAhead(List<Integer> lines, long latest) {
     String detail =
-        "Line %d: the fact's time is too far ahead of the depot's, as is that of each line in `far_ahead`."
-            + " Nothing was stored. Check the sender's clock, and send the others again.";
+        "Line %d (counting from 0) has a time that is too far ahead of the depot's clock."
+            + " Nothing was stored.";
     return new Problem(400, detail.formatted(lines.getFirst()))
+        .with("line", lines.getFirst())
         .with("far_ahead", lines)
         .with("latest", latest);
   }
