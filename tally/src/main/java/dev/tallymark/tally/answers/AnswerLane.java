@@ -75,6 +75,7 @@ public final class AnswerLane {
   private final Clerk clerk;
   private final DiskGuard diskGuard;
   private final AnswerLoan loan;
+  private final WriteOffMerge merge;
   private final Function<Deployment, Planned> plans;
   private final Consumer<Suspended> whenSuspended;
 
@@ -132,6 +133,7 @@ public final class AnswerLane {
       lostThrough = in.natural();
       placesMoved = true;
     }
+    merge = new WriteOffMerge(host.disk(), Space.ANSWERS.key(lane).octet(16).toBytes());
     loan = new AnswerLoan(this, evidence, host.random().nextLong());
   }
 
@@ -156,6 +158,10 @@ public final class AnswerLane {
 
   public Inbox inbox() {
     return inbox;
+  }
+
+  public WriteOffMerge merge() {
+    return merge;
   }
 
   public AnswerLoan loan() {
@@ -260,7 +266,7 @@ public final class AnswerLane {
   private void followFences(Set<Long> revised) {
     Map<Long, Long> before = fenced;
     var limits = new HashMap<Long, Long>();
-    for (AnswerFence fence : fleet.revisions().fences().values()) {
+    for (AnswerFence fence : clerk.fences()) {
       fence.origins().forEach(origin -> limits.put(origin, fence.limit()));
     }
     fenced = limits;
@@ -451,6 +457,11 @@ public final class AnswerLane {
         return false;
       }
 
+      if (items.stream()
+          .anyMatch(
+              item -> item instanceof Item.Derived one && !merge.admits(one.tuple().need()))) {
+        return false;
+      }
       var closes = new Batch();
       var answers = new TreeMap<Long, List<Item.Derived>>();
       for (Item item : items) {
@@ -492,7 +503,7 @@ public final class AnswerLane {
       Report report = Report.read(statement, before);
       // Progress that may rest on a write-off waits until this node can say so. It will be
       // repeated.
-      if (lostSites.haveEnded(report.writeOffRound())) {
+      if (lostSites.haveEnded(report.writeOffRound()) && merge.hasPassed(report.writeOffRound())) {
         reports.put(twin, report);
 
         report.since(
