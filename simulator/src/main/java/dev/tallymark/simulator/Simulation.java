@@ -37,6 +37,8 @@ import java.util.stream.Stream;
 /** One seed: a cluster under load and faults, then healed, closed and judged. */
 public final class Simulation {
   /** How long a healed cluster may take over anything. */
+  private static final long UNCONFIRMED_START_MILLIS = 20_000;
+
   private static final long PATIENCE_MILLIS = 60_000;
 
   private static final long LOOK_MILLIS = 100;
@@ -252,12 +254,27 @@ public final class Simulation {
   }
 
   private void addTally(String name) {
+    // Voters that have all restarted wait for every listed tally node, and so cannot confirm this
+    // change. A real node is configured first, and once the faults have ended, `up` starts it.
+    world.after(
+        shape.millis() + UNCONFIRMED_START_MILLIS,
+        () -> {
+          if (world.machine(name) == null
+              && cluster.tallies().stream()
+                  .filter(Machine::isUp)
+                  .anyMatch(one -> one.node().catalog().current().tallies().contains(name))) {
+            tell(name + " is started, though its addition was not confirmed");
+            cluster.addTally(name).start();
+          }
+        });
     operator.after(
         dice.between(0, shape.millis() * 2 / 3),
         new Change.AddTally(name),
         fleet -> {
           tell(name + " is added");
-          world.after(dice.upToOneOf(0, shape.millis() / 3), cluster.addTally(name)::start);
+          if (world.machine(name) == null) {
+            world.after(dice.upToOneOf(0, shape.millis() / 3), cluster.addTally(name)::start);
+          }
           int shard = dice.between(0, shape.shards() - 1);
           var move =
               new Change.PlaceShard(shard, List.of(fleet.shards().get(shard).getFirst(), name));
