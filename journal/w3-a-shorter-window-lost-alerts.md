@@ -10,7 +10,7 @@ Nothing is added where the analyzer shows that the new rules are never earlier, 
 
 We did not just start the new version earlier. That is simpler, but gives rows for the old version's time that the old rules refute.
 
-**Tests.** `VersionBoundariesTest`: a shorter window, a row that outlasts a short version, and a table.
+**Tests.** `VersionBoundariesTest`: a shorter window, a row that outlasts a short version, and a table. `QuestionsTest` has the same for `ask`, and `HandoverTest` for random programs.
 
 **Cost.**
 
@@ -18,4 +18,4 @@ We did not just start the new version earlier. That is simpler, but gives rows f
 - It reads the old version's look-back too, and the replacement gets 422 if that has expired. Its `progress` also waits for the streams of the old rules.
 - A run's start point in the catalog may now hold the sources of its predecessors, which an earlier build cannot read.
 
-**Limits.** A run takes over from its latest eight unlike predecessors, and from three whose waits have no known end. A row that the old rules derive only from a candidate after `T` is not handed over.
+**Limits.** A run takes over from its latest eight unlike predecessors, and from three whose waits have no known end. A row that the old rules derive only from a candidate after `T` is not handed over. Nor is a row with no time that the new rules derive only from facts before the old ones' look-back.

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
@@ -173,7 +174,12 @@ public final class Compiler {
         return plan(whole, layout, restricted);
       }
     }
-    return Analyzer.analyzeGuarded(StartGuards.apply(whole, startPoint.start()))
+    Program linear = LinearizeClosures.apply(whole.program());
+    Analysis plain =
+        linear.rules().equals(whole.program().rules())
+            ? whole
+            : Analyzer.analyzeGuarded(linear).value().orElse(whole);
+    return Analyzer.analyzeGuarded(StartGuards.apply(plain, startPoint.start()))
         .then(guarded -> planFromStart(guarded, layout, startPoint));
   }
 

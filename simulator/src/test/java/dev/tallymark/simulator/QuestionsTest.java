@@ -402,6 +402,27 @@ class QuestionsTest {
   }
 
   @Test
+  void askLosesNoAnswerToATableThatShortensAWait() {
+    String source =
+        """
+        .decl o(parcel: symbol, at: time)
+        .output o
+        o(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, r), hours = strlen(r),
+            !{ scan{parcel: p, at: u}, t < u, u <= t + hours * 1h }.
+        """;
+    fleet.world.run(5_000);
+    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", "n"))));
+    var table = new NewTable(rows, OptionalLong.of(4 * HOUR), "admin", 0, false);
+    fleet.<ReplaceOutcome>await(
+        (node, done) -> node.tally().replacements().replace(node.catalog(), table, done));
+    scan("P", "d000", HOUR, "arrive");
+    fleet.closeAll(20 * HOUR, ALL);
+
+    assertThat(fleet.catalog.fleet().revisions().tablesOf("region")).hasSize(1);
+    assertThat(ask(source)).containsExactly(List.of("o", "P", HOUR));
+  }
+
+  @Test
   void eachAnswerSeesTheTableOfItsOwnTime() {
     String source =
         ".decl at(region: symbol, at: time) .output at at(r, t) :- scan{depot: d, at: t}, region(d, r).";

@@ -89,9 +89,7 @@ public final class Handover {
     long first =
         outputs.stream().allMatch(stamps::isExact)
             ? Time.NEVER
-            : RestrictedProgram.of(old, new StartPoint(until, startPoint.since()))
-                .lookBack()
-                .earliest();
+            : firstRead(old, until);
     for (Rule rule : bounded(own, outputs, first, until, prefix + "early/")) {
       rules.add(ScopedProgram.renamed(rule, ownNames));
     }
@@ -122,6 +120,13 @@ public final class Handover {
     return analysis.points().stream()
         .anyMatch(
             one -> one instanceof Analysis.Waits && beneath.contains(one.rule().head().relation()));
+  }
+
+  /** The earliest fact or tick that the answers after a time depend on. */
+  private static long firstRead(Analysis analysis, long time) {
+    return LookBackAnalysis.of(analysis.program(), analysis.needs(), time)
+        .map(needed -> needed.inputAtoms().values().stream().reduce(time, Math::min))
+        .orElse(Time.NEVER);
   }
 
   private static List<String> textOf(Analysis analysis) {

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.rewrite;
 
+import java.util.Map;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
@@ -25,6 +27,14 @@ public final class LinearizeClosures {
   private record Closure(Clause clause, Atom first, Atom second, int from, int to) {}
 
   private LinearizeClosures() {}
+
+  /** For a pass before the planner's, after which a closure could no longer be recognized. */
+  public static Program apply(Program program) {
+    var names = new Namespace(program);
+    List<Clause> clauses =
+        program.rules().stream().map(rule -> new Clause(rule, rule, Optional.empty())).toList();
+    return apply(new Draft(clauses, List.of(), Map.of()), names).program(names);
+  }
 
   public static Draft apply(Draft draft, Namespace names) {
     Dependencies dependencies = Dependencies.of(draft.program(names));

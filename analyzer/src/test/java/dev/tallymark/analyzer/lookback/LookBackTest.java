@@ -80,6 +80,19 @@ class LookBackTest {
   }
 
   @Test
+  void aClosureWithAStartStillJoinsPathsWithSingleLegs() {
+    String paths =
+        """
+        .decl path(from: symbol, to: symbol)
+        .output path
+        path(a, b) :- dispatch{depot: a, next: b}.
+        path(a, c) :- path(a, b), path(b, c).
+        """;
+
+    assertThat(PlanText.of(compile(paths).plan())).contains("path/step/later");
+  }
+
+  @Test
   void aDailyCountReadsBackToMidnightAndMakesNoEarlierTick() {
     long midnight = time("2027-01-04T00:00:00Z");
     assertThat(readsFrom(DAILY_COUNT)).isEqualTo(Map.of("scan", midnight));
