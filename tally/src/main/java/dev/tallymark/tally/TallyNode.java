@@ -101,8 +101,14 @@ public final class TallyNode implements Tally {
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
-    answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
-
+    answers =
+        new Answers(
+            host,
+            genesis,
+            catalog.current(),
+            this::planOf,
+            this::suspendHere,
+            this::stopEverywhere);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -353,6 +359,10 @@ public final class TallyNode implements Tally {
 
   private void replacePlans(Map<Long, CompiledProgram> newPlans) {
     replanner.follow(newPlans);
+  }
+
+  private void stopEverywhere(Deployment run, String reason) {
+    inquiries.stop(run, reason);
   }
 
   private void suspendHere(Suspended one) {

@@ -73,7 +73,9 @@ public final class AnswerLane {
   private final Inbox inbox;
   private final EvidenceStore evidence;
   private final Clerk clerk;
+  private final DiskGuard diskGuard;
   private final AnswerLoan loan;
+  private final WriteOffMerge merge;
   private final Function<Deployment, Planned> plans;
   private final Consumer<Suspended> whenSuspended;
 
@@ -110,6 +112,7 @@ public final class AnswerLane {
       Fleet fleet,
       EvidenceStore evidence,
       Clerk clerk,
+      DiskGuard diskGuard,
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended) {
     this.plans = plans;
@@ -118,6 +121,7 @@ public final class AnswerLane {
     this.fleet = fleet;
     this.evidence = evidence;
     this.clerk = clerk;
+    this.diskGuard = diskGuard;
     this.whenSuspended = whenSuspended;
     placesKey = Space.ANSWERS.key(lane).octet(0).toBytes();
     currentAt = new long[fleet.shards().size()];
@@ -129,6 +133,7 @@ public final class AnswerLane {
       lostThrough = in.natural();
       placesMoved = true;
     }
+    merge = new WriteOffMerge(host.disk(), Space.ANSWERS.key(lane).octet(16).toBytes());
     loan = new AnswerLoan(this, evidence, host.random().nextLong());
   }
 
@@ -153,6 +158,10 @@ public final class AnswerLane {
 
   public Inbox inbox() {
     return inbox;
+  }
+
+  public WriteOffMerge merge() {
+    return merge;
   }
 
   public AnswerLoan loan() {
@@ -257,7 +266,7 @@ public final class AnswerLane {
   private void followFences(Set<Long> revised) {
     Map<Long, Long> before = fenced;
     var limits = new HashMap<Long, Long>();
-    for (AnswerFence fence : fleet.revisions().fences().values()) {
+    for (AnswerFence fence : clerk.fences()) {
       fence.origins().forEach(origin -> limits.put(origin, fence.limit()));
     }
     fenced = limits;
@@ -363,6 +372,13 @@ public final class AnswerLane {
     return run != null && run.isPrevious() && !lostSites.sites().isEmpty() ? null : run;
   }
 
+  private static long bytesOf(List<Item.Derived> answers) {
+    return answers.stream()
+        .map(Item.Derived::tuple)
+        .mapToLong(tuple -> BYTES_AN_ANSWER + tuple.values().length + tuple.need().nameBytes())
+        .sum();
+  }
+
   private void noteLosses() {
     runs.headMap(lostThrough, true).values().stream()
         .filter(ProgramRun::speaksForProgram)
@@ -441,6 +457,11 @@ public final class AnswerLane {
         return false;
       }
 
+      if (items.stream()
+          .anyMatch(
+              item -> item instanceof Item.Derived one && !merge.admits(one.tuple().need()))) {
+        return false;
+      }
       var closes = new Batch();
       var answers = new TreeMap<Long, List<Item.Derived>>();
       for (Item item : items) {
@@ -468,6 +489,7 @@ public final class AnswerLane {
             if (counted(program) instanceof ProgramRun run) {
               run.add(ofProgram);
               holding.note(run, ofProgram.size());
+              diskGuard.took(run.program(), () -> bytesOf(ofProgram));
             }
           });
       clerk.keepUp();
@@ -481,7 +503,7 @@ public final class AnswerLane {
       Report report = Report.read(statement, before);
       // Progress that may rest on a write-off waits until this node can say so. It will be
       // repeated.
-      if (lostSites.haveEnded(report.writeOffRound())) {
+      if (lostSites.haveEnded(report.writeOffRound()) && merge.hasPassed(report.writeOffRound())) {
         reports.put(twin, report);
 
         report.since(

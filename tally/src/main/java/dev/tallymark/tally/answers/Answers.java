@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -48,6 +49,7 @@ public final class Answers {
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
   private final Clerk clerk;
+  private final DiskGuard diskGuard;
   private final Map<Lane, AnswerLane> lanes = new EnumMap<>(Lane.class);
   private final TreeMap<Long, AnswerLog> byOrigin = new TreeMap<>();
 
@@ -67,16 +69,22 @@ public final class Answers {
       Genesis genesis,
       Fleet fleet,
       Function<Deployment, Planned> plans,
-      Consumer<Suspended> whenSuspended) {
+      Consumer<Suspended> whenSuspended,
+      BiConsumer<Deployment, String> stopEverywhere) {
     this.host = host;
     this.genesis = genesis;
     this.plans = plans;
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
     clerk = new Clerk(host);
+    diskGuard =
+        new DiskGuard(
+            host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
     for (Lane lane : Lane.BY_PRIORITY) {
-      lanes.put(lane, new AnswerLane(host, lane, fleet, evidence, clerk, plans, whenSuspended));
+      lanes.put(
+          lane,
+          new AnswerLane(host, lane, fleet, evidence, clerk, diskGuard, plans, whenSuspended));
     }
     new Reaper(host.clock(), this, evidence);
     host.clock().after(SAVE_MILLIS, this::savePlaces);
@@ -110,6 +118,17 @@ public final class Answers {
             .map(Deployment::origin)
             .collect(Collectors.toSet());
     lanes.values().forEach(lane -> lane.follow(fleet, revised));
+  }
+
+  /** The fence with this token holds nothing back any more, though it may stay in the catalog. */
+  public void abandonFence(long token) {
+    if (clerk.abandon(token)) {
+      follow(fleet);
+    }
+  }
+
+  public boolean isAbandoned(long token) {
+    return clerk.isAbandoned(token);
   }
 
   /** To be called once this node has all the changes that the catalog had when it started. */
@@ -280,6 +299,7 @@ public final class Answers {
   }
 
   private void erase(long origin) {
+    diskGuard.forget(origin);
     requireNonNull(byOrigin.remove(origin)).remove();
     host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().fixed(origin).toBytes()));
   }
