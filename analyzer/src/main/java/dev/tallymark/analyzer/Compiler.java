@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
@@ -16,6 +15,7 @@ import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Program;

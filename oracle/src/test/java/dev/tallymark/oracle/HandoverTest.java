@@ -86,7 +86,8 @@ class HandoverTest {
     handedOver += added.isEmpty() ? 0 : 1;
     added.removeAll(both);
     if (!lost.isEmpty() || !added.isEmpty()) {
-      failures.add("seed %d at %d: lost %s, wrong %s%n%s".formatted(seed, at, lost, added, old.program()));
+      failures.add(
+          "seed %d at %d: lost %s, wrong %s%n%s".formatted(seed, at, lost, added, old.program()));
     }
   }
 
@@ -96,7 +97,8 @@ class HandoverTest {
   }
 
   private static Case with(Case drawn, String program, long since) {
-    return new Case(drawn.schema(), drawn.statics(), drawn.depots(), program, since, drawn.history());
+    return new Case(
+        drawn.schema(), drawn.statics(), drawn.depots(), program, since, drawn.history());
   }
 
   private static Set<Row> answers(

@@ -86,10 +86,7 @@ public final class Handover {
       rules.add(adopted(rule, old, prefix, last));
     }
     // A row that does not tell its time could otherwise be sought in all of history.
-    long first =
-        outputs.stream().allMatch(stamps::isExact)
-            ? Time.NEVER
-            : firstRead(old, until);
+    long first = outputs.stream().allMatch(stamps::isExact) ? Time.NEVER : firstRead(old, until);
     for (Rule rule : bounded(own, outputs, first, until, prefix + "early/")) {
       rules.add(ScopedProgram.renamed(rule, ownNames));
     }
