@@ -15,6 +15,7 @@ import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Program;
@@ -173,7 +174,12 @@ public final class Compiler {
         return plan(whole, layout, restricted);
       }
     }
-    return Analyzer.analyzeGuarded(StartGuards.apply(whole, startPoint.start()))
+    Program linear = LinearizeClosures.apply(whole.program());
+    Analysis plain =
+        linear.rules().equals(whole.program().rules())
+            ? whole
+            : Analyzer.analyzeGuarded(linear).value().orElse(whole);
+    return Analyzer.analyzeGuarded(StartGuards.apply(plain, startPoint.start()))
         .then(guarded -> planFromStart(guarded, layout, startPoint));
   }
 

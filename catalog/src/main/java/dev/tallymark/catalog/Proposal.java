@@ -60,6 +60,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.ChooseAgain _,
           Change.CloseAhead _,
           Change.ReportClock _,
+          Change.ReportCloses _,
           Change.Admit _ ->
           Optional.empty();
     };

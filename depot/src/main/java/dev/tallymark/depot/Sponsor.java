@@ -6,14 +6,13 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Carries the news of new depots in this depot's log, and then has the catalog admit them (I7).
@@ -25,6 +24,9 @@ import java.util.Set;
 final class Sponsor {
   private static final long TURN_MILLIS = 1000;
   private static final long FAR_AHEAD_DELAY_MILLIS = 15 * TURN_MILLIS;
+
+  /** A close that is further ahead of the time of day may well have a wrong year. */
+  private static final long FAR_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(180);
 
   private final String depot;
   private final Catalog catalog;
@@ -65,32 +67,65 @@ final class Sponsor {
   private boolean hasClosedAhead() {
     long horizon = log.prefix(log.length()).horizon();
     Site own = requireNonNull(catalog.current().sites().get(depot));
-    return Retention.isFarAhead(horizon, lead.now())
+    return horizon > lead.now() + FAR_AHEAD_MILLIS
         || (own.status().closedAhead().isPresent() && horizon > lead.now());
   }
 
   private void sponsor(String newcomer) {
-    if (requireNonNull(catalog.current().sites().get(newcomer)).joinedAt().isEmpty()) {
-      news(newcomer).ifPresent(join -> lead.whenCommitted(() -> admit(join)));
+    if (requireNonNull(catalog.current().sites().get(newcomer)).joinedAt().isPresent()) {
+      return;
     }
-  }
-
-  /** Empty if a stream is closed for ever, since no time is above that. */
-  private Optional<Entry.Join> news(String newcomer) {
     CommittedLog.Prefix all = log.prefix(log.length());
-    Optional<Entry.Join> told =
-        all.joins().stream().filter(join -> join.depot().equals(newcomer)).findFirst();
-    if (told.isPresent() || all.marks().stream().anyMatch(m -> m.through() == Time.FOR_EVER)) {
-      return told;
+    if (newsIn(all, newcomer).isEmpty()) {
+      int ended = ClosesReporter.endedStreams(all.marks()).size();
+      if (ended > 0 && ended == all.marks().size()) {
+        return; // It has left, and no time is above its closes.
+      }
+      if (!othersHaveEnded(ended)) {
+        lead.later(TURN_MILLIS, () -> sponsor(newcomer));
+        return;
+      }
+      lead.append(List.of(new Entry.Join(newcomer, all.horizon())));
     }
-    var join = new Entry.Join(newcomer, all.horizon());
-    lead.append(List.of(join));
-    return Optional.of(join);
+    lead.whenCommitted(() -> admit(newcomer));
   }
 
-  private void admit(Entry.Join join) {
+  /**
+   * The newcomer begins with the streams closed for ever that its sponsor has closed so. That
+   * cannot be undone, so a depot that has ended fewer is waited for, even if it is silent.
+   */
+  private boolean othersHaveEnded(int streams) {
+    return catalog.current().sites().values().stream()
+        .filter(site -> site.joinedAt().isPresent() && !site.isWrittenOff())
+        .filter(site -> !site.depot().equals(depot))
+        .allMatch(site -> site.status().closes().endedStreams().size() >= streams);
+  }
+
+  private static Optional<Entry.Join> newsIn(CommittedLog.Prefix prefix, String newcomer) {
+    return prefix.joins().stream().filter(join -> join.depot().equals(newcomer)).findFirst();
+  }
+
+  /**
+   * The shortest prefix that has the news. What was closed only later does not bind the newcomer.
+   */
+  private CommittedLog.Prefix throughNews(String newcomer) {
+    long low = log.start();
+    for (long high = log.length(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (newsIn(log.prefix(middle), newcomer).isPresent()) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return log.prefix(low);
+  }
+
+  private void admit(String newcomer) {
+    CommittedLog.Prefix told = throughNews(newcomer);
+    long at = newsIn(told, newcomer).orElseThrow().at();
     catalog.propose(
-        new Change.Admit(join.depot(), join.at(), depot),
-        _ -> lead.later(TURN_MILLIS, () -> sponsor(join.depot())));
+        new Change.Admit(newcomer, at, depot, ClosesReporter.endedStreams(told.marks())),
+        _ -> lead.later(TURN_MILLIS, () -> sponsor(newcomer)));
   }
 }

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 
 /** The operator's schema and static data. */
 public final class Inputs {
@@ -33,10 +32,7 @@ public final class Inputs {
   public static Genesis genesis(FleetDir dir, FleetConfig config, Endpoint node)
       throws IOException {
     Genesis usual = genesis(dir, config);
-    return isListedAsManual(dir, node)
-        ? new Genesis(
-            usual.schema(), usual.statics(), OptionalLong.empty(), usual.fleet(), usual.quotas())
-        : usual;
+    return isListedAsManual(dir, node) ? usual.closedByClients() : usual;
   }
 
   /** Whether the node's depot is left to be closed by its clients. */

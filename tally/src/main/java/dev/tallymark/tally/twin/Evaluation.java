@@ -70,6 +70,7 @@ final class Evaluation implements InputOwner {
   Evaluation(
       Planned planned,
       Leash leash,
+      TickLimit ticks,
       Outlet outlet,
       Iterator<InputStream> saved,
       Arrangements arrangements,
@@ -96,7 +97,7 @@ final class Evaluation implements InputOwner {
                   : leash.create(setup, sink);
       if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
           instanceof Engine made) {
-        stages.put(stage, new TallyStage(made));
+        stages.put(stage, new TallyStage(made, ticks));
         extracts.add(planned, stage, made, this);
       }
     }
@@ -193,6 +194,10 @@ final class Evaluation implements InputOwner {
 
   PackedAnswers packedAnswers() {
     return packedAnswers;
+  }
+
+  Cut limitTicks(int stage, Cut cut) {
+    return requireNonNull(stages.get(stage)).limit(cut);
   }
 
   Gauge gauge() {
