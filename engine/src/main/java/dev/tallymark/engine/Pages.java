@@ -1,8 +1,8 @@
 package dev.tallymark.engine;
-import java.util.function.Consumer;
 
 import dev.tallymark.engine.store.Words;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 
 /**
  * Where an engine's large state lies. It asks for one page at a time, and does not care whether the

@@ -1,16 +1,17 @@
 package dev.tallymark.node;
+
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import dev.tallymark.engine.Pages;
 import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -47,7 +48,7 @@ final class Lodging {
     private final LongSupplier allOnHeap;
     private final BooleanSupplier maySpill;
     private final Set<MemorySegment> spilled = Collections.newSetFromMap(new IdentityHashMap<>(1));
-    
+
     /** The pages on the heap that can be moved, oldest first, and whom to tell. */
     private final Map<MemorySegment, Consumer<MemorySegment>> movable = new LinkedHashMap<>(0);
 
@@ -84,7 +85,10 @@ final class Lodging {
     /** Moves some pages that were taken early to the disk. No engine may be running. */
     void moveToDisk(long bytes) {
       for (long left = bytes;
-          left > 0 && !movable.isEmpty() && maySpill.getAsBoolean() && scratch.take().orElse(null) instanceof MemorySegment copy;
+          left > 0
+              && !movable.isEmpty()
+              && maySpill.getAsBoolean()
+              && scratch.take().orElse(null) instanceof MemorySegment copy;
           left -= Pages.pageBytes()) {
         MemorySegment page = movable.keySet().iterator().next();
         spilled.add(copy);

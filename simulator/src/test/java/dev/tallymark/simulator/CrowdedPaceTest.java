@@ -3,19 +3,11 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.Tally;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** While room is short, depots wait for the slowest. That one must never be made to wait. */
 class CrowdedPaceTest {
@@ -63,7 +55,8 @@ class CrowdedPaceTest {
     Deployment missing = fleet.deploy("missing", source);
     for (int batch = 1; batch <= 50; batch++) {
       String name = " is a long name.".repeat(14) + batch;
-      fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", batch, "arrive");
+      fleet.scans(
+          IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", batch, "arrive");
       fleet.close(batch, "d000", "d001");
       fleet.world.run(100);
     }

@@ -3,19 +3,13 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
-import dev.tallymark.seal.Time;
-import dev.tallymark.tally.Tally;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault that has ended leaves no ordinary program suspended, or beyond resuming. */
 class NeedlessSuspensionTest {
@@ -36,11 +30,16 @@ class NeedlessSuspensionTest {
 
   @Test
   void candidatesKeepWhatTheyEarnedWhileADepotIsSilent() {
-    var fleet = new ScriptedFleet(2, 1, 1, new Quotas(Quotas.DEFAULT.work(), 256 << 10, 40), _ -> 1 << 30);
+    var fleet =
+        new ScriptedFleet(2, 1, 1, new Quotas(Quotas.DEFAULT.work(), 256 << 10, 40), _ -> 1 << 30);
     Deployment notify = fleet.deploy("notify", MANY_ROWS_FOR_EACH_LAST_SCAN);
     for (int hour = 1; hour <= 5; hour++) {
       String name = "P" + hour + "-";
-      fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> name + i).toList(), "d000", hour * HOUR, "arrive");
+      fleet.scans(
+          IntStream.range(0, 1_000).mapToObj(i -> name + i).toList(),
+          "d000",
+          hour * HOUR,
+          "arrive");
       fleet.close(hour * HOUR + 1, "d000");
       fleet.settle();
     }
@@ -107,7 +106,8 @@ class NeedlessSuspensionTest {
   }
 
   private ScriptedFleet twins() {
-    return new ScriptedFleet(1, 2, 1, Quotas.DEFAULT, node -> withoutMemory.contains(node) ? 0 : 1 << 30);
+    return new ScriptedFleet(
+        1, 2, 1, Quotas.DEFAULT, node -> withoutMemory.contains(node) ? 0 : 1 << 30);
   }
 
   private static void restart(ScriptedFleet fleet, String node) {

@@ -1,5 +1,4 @@
 package dev.tallymark.simulator;
-import dev.tallymark.seal.Time;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.link.LinkText;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
 import java.io.IOException;

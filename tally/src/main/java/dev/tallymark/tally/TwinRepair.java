@@ -95,7 +95,9 @@ final class TwinRepair {
     runElsewhere =
         offer.summary().length == 0
             ? List.of()
-            : wanted.stream().filter(Holdings.decode(offer.summary()).programs()::contains).toList();
+            : wanted.stream()
+                .filter(Holdings.decode(offer.summary()).programs()::contains)
+                .toList();
     if (offer.good() && !runElsewhere.isEmpty()) {
       LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
       fetch = new Fetch(host, shard, from, patience, new Stager());

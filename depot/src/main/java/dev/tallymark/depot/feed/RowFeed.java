@@ -1,5 +1,4 @@
 package dev.tallymark.depot.feed;
-import dev.tallymark.seal.Mark;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowPace;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;

@@ -1,5 +1,4 @@
 package dev.tallymark.engine.arrange;
-import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
@@ -179,7 +179,15 @@ public final class ArrangedEngine implements Engine {
     }
     return read.count().isPresent()
         ? new CountedInput(wiring.setup, read, table, batch.limits, !isCopy)
-        : new SiftedInput(schema, read, wiring.tables, engine, isCopy ? Pages.HEAP : wiring.pages, batch.limits, history, wallMillis);
+        : new SiftedInput(
+            schema,
+            read,
+            wiring.tables,
+            engine,
+            isCopy ? Pages.HEAP : wiring.pages,
+            batch.limits,
+            history,
+            wallMillis);
   }
 
   /** A copy that reads the same arrangements, and changes nothing in them. It must be closed. */
@@ -470,7 +478,9 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public long unpagedBytes() {
-    return engine.unpagedBytes() + inputBytes() - inputs.stream().mapToLong(ArrangedInput::pagedBytes).sum();
+    return engine.unpagedBytes()
+        + inputBytes()
+        - inputs.stream().mapToLong(ArrangedInput::pagedBytes).sum();
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.tallymark.engine.arrange;
-import dev.tallymark.engine.Pages;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,7 +48,10 @@ final class JoinedKeys {
       ArrangedTable table,
       List<KeySource> sources,
       TriggerCursor cursor,
-      Engine engine, Pages pages, int mostKeys, long from) {
+      Engine engine,
+      Pages pages,
+      int mostKeys,
+      long from) {
     this.pages = pages;
     this.cursor = cursor;
     this.table = table;

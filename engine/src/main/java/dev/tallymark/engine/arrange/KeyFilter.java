@@ -1,6 +1,7 @@
 package dev.tallymark.engine.arrange;
-import dev.tallymark.engine.store.Words;
+
 import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.store.Words;
 
 /** A Bloom filter of the hashes of keys. All the arrangements of a twin hash a key alike. */
 public final class KeyFilter {

@@ -89,7 +89,9 @@ final class KeyWatch {
 
   /** With the part of the group's filter that it has reserved. */
   long bytes() {
-    return keys.bytes() + group.bytesFor(mostKeys) + (long) Long.BYTES * positions.elements().length;
+    return keys.bytes()
+        + group.bytesFor(mostKeys)
+        + (long) Long.BYTES * positions.elements().length;
   }
 
   long pagedBytes() {

@@ -1,6 +1,6 @@
 package dev.tallymark.engine.arrange;
-import dev.tallymark.engine.Pages;
 
+import dev.tallymark.engine.Pages;
 import java.util.ArrayList;
 import java.util.List;
 

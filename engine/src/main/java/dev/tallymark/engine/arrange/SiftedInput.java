@@ -1,5 +1,4 @@
 package dev.tallymark.engine.arrange;
-import dev.tallymark.engine.Pages;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
@@ -7,6 +6,7 @@ import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
@@ -64,7 +64,9 @@ final class SiftedInput extends ArrangedInput {
       Schema schema,
       ArrangedRead read,
       Map<String, ArrangedTable> tables,
-      Engine engine, Pages pages, ArrangementLimits limits,
+      Engine engine,
+      Pages pages,
+      ArrangementLimits limits,
       HistorySkip history,
       LongSupplier wallMillis) {
     super(schema, read, Optional.ofNullable(tables.get(read.relation())).orElseThrow());
@@ -95,7 +97,8 @@ final class SiftedInput extends ArrangedInput {
   @Override
   long bytes() {
     return (joinedKeys == null ? 0 : joinedKeys.bytes())
-        + (cursor == null ? 0 : cursor.bytes()) + (eagerCursor == null ? 0 : eagerCursor.bytes());
+        + (cursor == null ? 0 : cursor.bytes())
+        + (eagerCursor == null ? 0 : eagerCursor.bytes());
   }
 
   @Override

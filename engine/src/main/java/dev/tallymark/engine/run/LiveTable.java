@@ -128,7 +128,9 @@ final class LiveTable implements Agenda.Task, Holder {
       agenda.wake(task);
     }
     // A batch cannot pause, so it is not for rows that each search for their depots.
-    if (kept && store.rows().areMany() && (expiry == null || !expiry.waiting().searchesForDepots())) {
+    if (kept
+        && store.rows().areMany()
+        && (expiry == null || !expiry.waiting().searchesForDepots())) {
       staged.add(store.append(tuple, stamp, need));
       if (staged.size() == BATCH) {
         enterStaged();

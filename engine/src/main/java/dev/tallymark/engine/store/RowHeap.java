@@ -1,10 +1,10 @@
 package dev.tallymark.engine.store;
-import java.util.List;
-import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +112,9 @@ public final class RowHeap {
    */
   public OptionalLong earliestAfter(long time, IntPredicate counts) {
     OptionalLong best = OptionalLong.empty();
-    for (Run run : open) { best = run.earliestAfter(time, counts, best); }
+    for (Run run : open) {
+      best = run.earliestAfter(time, counts, best);
+    }
     best = earliestAfter(runs, time, counts, best);
     return unswept == null ? best : earliestAfter(unswept, time, counts, best);
   }

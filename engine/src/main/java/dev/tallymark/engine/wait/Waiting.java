@@ -77,7 +77,10 @@ public final class Waiting {
     }
 
     parts = waits.stream().map(wait -> new Part(wait, context, scope, gates)).toArray(Part[]::new);
-    searchesForDepots = waits.stream().anyMatch(wait -> wait instanceof Wait.Close close && close.owners() instanceof Wait.Group);
+    searchesForDepots =
+        waits.stream()
+            .anyMatch(
+                wait -> wait instanceof Wait.Close close && close.owners() instanceof Wait.Group);
   }
 
   /** Whether to {@link #watch} a row may take as long as its group of depots is large. */

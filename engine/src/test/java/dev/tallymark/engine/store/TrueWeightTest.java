@@ -66,7 +66,9 @@ class TrueWeightTest {
     long bytes = cellar.unpagedBytes();
     while (heap.sweep(row -> row % 2 == 0, 1_000) >= 1_000) {}
     long[] times =
-        IntStream.range(0, heap.size()).mapToLong(_ -> deadline.applyAsLong(heap.takeFirst())).toArray();
+        IntStream.range(0, heap.size())
+            .mapToLong(_ -> deadline.applyAsLong(heap.takeFirst()))
+            .toArray();
     assertThat(times).hasSize(ROWS / 2).isSorted();
     assertThat(cellar.bytes()).isZero();
     return bytes;
@@ -75,7 +77,9 @@ class TrueWeightTest {
   private static Need needOf(int row, int parts, String depot) {
     return Need.of(
         IntStream.range(0, parts)
-            .mapToObj(stream -> new Need.Part(stream, 7L * row * stream - 5, Depots.named(List.of(depot))))
+            .mapToObj(
+                stream ->
+                    new Need.Part(stream, 7L * row * stream - 5, Depots.named(List.of(depot))))
             .toList());
   }
 }

@@ -1,14 +1,14 @@
 package dev.tallymark.node.link;
-import dev.tallymark.seal.Mark;
-import java.util.TreeMap;
 
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A twin's terms for the programs that are over their budget. They slow those programs alone: the
@@ -18,7 +18,8 @@ import java.util.SortedMap;
  * @param byStream for some of those, a stop for each stream that they read, in place of that one
  * @param rows the terms for the twin's arrangements
  */
-public record Pace(SortedMap<Long, Long> stops, SortedMap<Long, SortedMap<Long, Long>> byStream, RowPace rows) {
+public record Pace(
+    SortedMap<Long, Long> stops, SortedMap<Long, SortedMap<Long, Long>> byStream, RowPace rows) {
   public static final Pace FREE = new Pace(Collections.emptySortedMap());
 
   /** The stop of a program that is to be sent nothing more for now. */
@@ -65,7 +66,9 @@ public record Pace(SortedMap<Long, Long> stops, SortedMap<Long, SortedMap<Long, 
     RowPace.writeCloses(stops, out);
     rows.write(out);
     if (!byStream.isEmpty()) {
-      out.list(byStream.entrySet(), (one, o) -> RowPace.writeCloses(one.getValue(), o.natural(one.getKey())));
+      out.list(
+          byStream.entrySet(),
+          (one, o) -> RowPace.writeCloses(one.getValue(), o.natural(one.getKey())));
     }
     return out.toBytes();
   }

@@ -12,8 +12,8 @@ import java.util.TreeMap;
  *
  * @param limits for arrangements that are far behind the log. A limit holds until a higher one
  *     comes.
- * @param stops for arrangements that are short of memory, wherever they are in the log. Each is a close
- *     of the arrangement's own stream
+ * @param stops for arrangements that are short of memory, wherever they are in the log. Each is a
+ *     close of the arrangement's own stream
  */
 public record RowPace(SortedMap<Long, Long> limits, SortedMap<Long, Long> stops) {
   public static final RowPace FREE =

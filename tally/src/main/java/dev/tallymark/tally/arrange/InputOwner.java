@@ -1,6 +1,6 @@
 package dev.tallymark.tally.arrange;
-import dev.tallymark.engine.Pages;
 
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 
 /** The program that an engine belongs to, as its shared inputs see it. */

@@ -277,8 +277,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   private boolean takeMessage() {
     Optional<BackfillFlow> next =
-        oldestFirst
-            .next(flows.values(), this::hasMemoryFor, stateBytes, context.host.clock().steadyMillis());
+        oldestFirst.next(
+            flows.values(), this::hasMemoryFor, stateBytes, context.host.clock().steadyMillis());
     try {
       next.ifPresent(BackfillFlow::takeNext);
     } catch (In.Malformed e) {

@@ -1,6 +1,4 @@
 package dev.tallymark.tally.twin;
-import dev.tallymark.node.link.Reach;
-import java.util.Comparator;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
@@ -9,9 +7,11 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,11 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     Coverage.Cursor coverage = frontier.coverage(depot).cursor();
     horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
     Coverage.Cursor again = frontier.coverage(depot).cursor();
-    reach = programs.stream().map(again::of).min(Comparator.comparingLong(Reach::position)).orElseThrow();
+    reach =
+        programs.stream()
+            .map(again::of)
+            .min(Comparator.comparingLong(Reach::position))
+            .orElseThrow();
     link = new Inlink(host, route, this);
   }
 

@@ -1,6 +1,4 @@
 package dev.tallymark.tally.twin;
-import java.io.DataInputStream;
-import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +6,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
@@ -19,6 +18,7 @@ import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.arrange.InputOwner;
 import dev.tallymark.tally.exchange.StageCuts;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
@@ -279,7 +279,8 @@ final class Evaluation implements InputOwner {
   }
 
   private long ownBytes() {
-    return packedAnswers.bytes() + stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
+    return packedAnswers.bytes()
+        + stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }
 
   /** The tuples taken since it was last at rest. */
@@ -342,6 +343,7 @@ final class Evaluation implements InputOwner {
   }
 
   private long unpagedBytes() {
-    return packedAnswers.unpagedBytes() + stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
+    return packedAnswers.unpagedBytes()
+        + stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
   }
 }

@@ -1,8 +1,4 @@
 package dev.tallymark.tally.twin;
-import java.util.TreeSet;
-import java.io.OutputStream;
-import java.io.DataOutputStream;
-import java.io.DataInputStream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,8 +18,11 @@ import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -62,7 +62,6 @@ final class Evaluations {
 
   /** Those that have stopped since the last checkpoint, and whose packed answers went with them. */
   private final Set<Long> lostAnswers = new TreeSet<>();
-
 
   /** Those that may have something to do. A turn visits no others. */
   private final RunQueue awake =

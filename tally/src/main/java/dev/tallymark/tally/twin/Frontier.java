@@ -1,5 +1,4 @@
 package dev.tallymark.tally.twin;
-import dev.tallymark.seal.Cut;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.Saved;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;

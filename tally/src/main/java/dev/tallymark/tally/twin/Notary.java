@@ -1,7 +1,6 @@
 package dev.tallymark.tally.twin;
+
 import static java.util.Objects.requireNonNull;
-import java.util.TreeSet;
-import java.util.Set;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.link.Item;
@@ -17,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -54,7 +55,7 @@ final class Notary {
   private final WriteOffFence fence;
   private final Outbox answers;
   private final Map<Long, List<Held>> held = new TreeMap<>();
-  
+
   /** The programs that may have {@link PackedAnswers}. */
   private final Set<Long> packing = new TreeSet<>();
 
@@ -135,7 +136,8 @@ final class Notary {
   }
 
   private List<Evaluation> packers() {
-    packing.removeIf(id -> evaluations.get(id).map(one -> one.packedAnswers().isEmpty()).orElse(true));
+    packing.removeIf(
+        id -> evaluations.get(id).map(one -> one.packedAnswers().isEmpty()).orElse(true));
     return packing.stream().flatMap(id -> evaluations.get(id).stream()).toList();
   }
 
@@ -145,7 +147,8 @@ final class Notary {
     held.forEach(
         (program, waiting) ->
             waiting.forEach(one -> limits.merge(program, one.progress, Math::min)));
-    packers().forEach(one -> limits.merge(one.program().id(), one.packedAnswers().limit(), Math::min));
+    packers()
+        .forEach(one -> limits.merge(one.program().id(), one.packedAnswers().limit(), Math::min));
     return limits;
   }
 
@@ -189,7 +192,9 @@ final class Notary {
     long program = one.answer.program();
     if (evaluations.get(program).orElse(null) instanceof Evaluation evaluation
         && evaluation.packedAnswers().looseBytes() > MOST_LOOSE_BYTES) {
-      evaluation.packedAnswers().add(requireNonNull(held.remove(program)), frontier.cuts().of(program));
+      evaluation
+          .packedAnswers()
+          .add(requireNonNull(held.remove(program)), frontier.cuts().of(program));
       evaluation.packedAnswers().setLooseBytes(0);
       packing.add(program);
       evaluation.weigh();

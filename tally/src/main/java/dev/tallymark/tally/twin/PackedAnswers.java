@@ -1,5 +1,4 @@
 package dev.tallymark.tally.twin;
-import java.util.function.IntConsumer;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
@@ -23,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,11 @@ final class PackedAnswers {
     boolean mayHaveCovered(Cut cut) {
       return awaited.isEmpty()
           || awaited.entrySet().stream()
-              .anyMatch(one -> covers(cut, new Need.Part(one.getKey().stream, one.getValue(), one.getKey().depots)));
+              .anyMatch(
+                  one ->
+                      covers(
+                          cut,
+                          new Need.Part(one.getKey().stream, one.getValue(), one.getKey().depots)));
     }
   }
 
@@ -101,11 +105,13 @@ final class PackedAnswers {
     answers.forEach(one -> one.answer().write(items));
     var all = new Out().bytes(items.toBytes());
     answers.forEach(one -> all.signed(one.progress()));
-    Bundle bundle = store(all.toBytes(), answers.stream().mapToLong(Held::progress).min().orElseThrow());
+    Bundle bundle =
+        store(all.toBytes(), answers.stream().mapToLong(Held::progress).min().orElseThrow());
     for (Held one : answers) {
       List<Need.Part> parts = one.answer().tuple().need().parts();
       // A restored answer may lack nothing. Then its bundle is looked at with any cut.
-      Need.Part part = parts.stream().filter(it -> !covers(cut, it)).findFirst().orElse(ALWAYS_COVERED);
+      Need.Part part =
+          parts.stream().filter(it -> !covers(cut, it)).findFirst().orElse(ALWAYS_COVERED);
       bundle.awaited.merge(new Gate(part.stream(), part.depots()), part.through(), Math::min);
     }
     for (Gate gate : bundle.awaited.keySet()) {
@@ -127,7 +133,8 @@ final class PackedAnswers {
         pagedBytes -= bundle.pages.size() * Pages.pageBytes();
         heapBytes -= bundle.heapBytes;
         var answers = new ArrayList<Held>();
-        Item.readAll(in.bytes()).forEach(item -> answers.add(new Held((Item.Derived) item, in.signed())));
+        Item.readAll(in.bytes())
+            .forEach(item -> answers.add(new Held((Item.Derived) item, in.signed())));
         return answers;
       }
     }
@@ -169,7 +176,8 @@ final class PackedAnswers {
     for (int at = 0; at < bytes.length; at += pageBytes) {
       int number = bundle.pages.size();
       bundle.pages.add(pages.take(copy -> bundle.pages.set(number, copy)));
-      MemorySegment.copy(bytes, at, bundle.pages.getLast(), JAVA_BYTE, 0, Math.min(pageBytes, bytes.length - at));
+      MemorySegment.copy(
+          bytes, at, bundle.pages.getLast(), JAVA_BYTE, 0, Math.min(pageBytes, bytes.length - at));
     }
     bundles.add(bundle);
     pagedBytes += bundle.pages.size() * Pages.pageBytes();
@@ -182,7 +190,13 @@ final class PackedAnswers {
     byte[] bytes = new byte[bundle.length];
     int pageBytes = (int) Pages.pageBytes();
     for (int at = 0; at < bytes.length; at += pageBytes) {
-      MemorySegment.copy(bundle.pages.get(at / pageBytes), JAVA_BYTE, 0, bytes, at, Math.min(pageBytes, bytes.length - at));
+      MemorySegment.copy(
+          bundle.pages.get(at / pageBytes),
+          JAVA_BYTE,
+          0,
+          bytes,
+          at,
+          Math.min(pageBytes, bytes.length - at));
     }
     return bytes;
   }

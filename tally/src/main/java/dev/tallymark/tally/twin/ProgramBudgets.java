@@ -1,16 +1,16 @@
 package dev.tallymark.tally.twin;
-import dev.tallymark.node.link.RowPace;
-import dev.tallymark.node.link.Reach;
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.Collections;
 
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowPace;
 import dev.tallymark.seal.Time;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -77,7 +77,8 @@ final class ProgramBudgets {
   private SortedMap<Long, Long> stopsOf(Evaluation evaluation) {
     var stops = new TreeMap<Long, Long>();
     for (int stream : evaluation.planned().streams()) {
-      stops.put((long) stream, OldestFirst.leadOf(frontier.slowest(evaluation.program().id(), stream)));
+      stops.put(
+          (long) stream, OldestFirst.leadOf(frontier.slowest(evaluation.program().id(), stream)));
     }
     stops.values().removeIf(stop -> stop == Time.FOR_EVER);
     return stops;
@@ -94,7 +95,8 @@ final class ProgramBudgets {
   /** The programs that have no memory for what a depot has after this part of its log. */
   Stream<Long> stoppedAt(Reach reach) {
     return pace.stops().keySet().stream()
-        .filter(program -> !isHeld(program) && !pace.allows(program, reach.horizon(), reach.marks()));
+        .filter(
+            program -> !isHeld(program) && !pace.allows(program, reach.horizon(), reach.marks()));
   }
 
   boolean waitsForMemory(long program) {

@@ -296,9 +296,9 @@ public final class Twin {
    */
   public List<Long> suspendedAlone() {
     return evaluations.suspended().stream()
-            .map(Suspended::program)
-            .filter(program -> !isSuspendedEverywhere.test(program))
-            .toList();
+        .map(Suspended::program)
+        .filter(program -> !isSuspendedEverywhere.test(program))
+        .toList();
   }
 
   /** False while a write-off has not chosen this twin's state. */
