@@ -6,6 +6,6 @@
 
 **Fix.** `SnapshotSpool` writes it to the disk in pieces, from where each goes into the log. It is read back piece by piece, into the program's own pages.
 
-**Test.** `SnapshotSpoolTest`.
+**Test.** `SnapshotSpoolTest`, and `LargeStateExpiryTest` for the way there and back.
 
 **Cost.** A state of over 256 KiB is written to the disk once more. The log has the same form.

@@ -13,8 +13,10 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -78,6 +80,21 @@ class CallerLimitsTest {
     assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
     // Under a manual clock, traffic may be played years ahead.
     cluster.commit(new Change.Expire(NOW + 500 * WEEK, WEEK));
+  }
+
+  @Test
+  void underAManualClockTheFloorRisesOnlyAsFarAsMostDepotsHaveClosed() {
+    var cluster = new Cluster(4, 3, 3);
+    cluster.world.setWallMillis(NOW);
+    cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
+    List<Long> closes = List.of(NOW + 500 * WEEK, NOW, NOW - WEEK);
+    for (int i = 0; i < closes.size(); i++) {
+      cluster.commit(
+          new Change.ReportCloses("d00" + i, new SiteCloses(closes.get(i), List.of(), true)));
+    }
+    cluster.propose(cluster.depots.getFirst(), new Change.Expire(NOW + 499 * WEEK, WEEK));
+    assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
+    cluster.commit(new Change.Expire(NOW - WEEK, WEEK));
   }
 
   @Test

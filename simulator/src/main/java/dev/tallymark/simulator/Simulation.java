@@ -36,9 +36,9 @@ import java.util.stream.Stream;
 
 /** One seed: a cluster under load and faults, then healed, closed and judged. */
 public final class Simulation {
-  /** How long a healed cluster may take over anything. */
   private static final long UNCONFIRMED_START_MILLIS = 20_000;
 
+  /** How long a healed cluster may take over anything. */
   private static final long PATIENCE_MILLIS = 60_000;
 
   private static final long LOOK_MILLIS = 100;
