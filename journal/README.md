@@ -239,3 +239,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X7: `why` used up the critical program's cap](x7-why-used-up-a-programs-cap.md): a question was charged to the program that it was about.
 - [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
+- [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.

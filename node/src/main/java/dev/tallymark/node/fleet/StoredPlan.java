@@ -59,6 +59,11 @@ public final class StoredPlan {
     return new StoredPlan(digest, schemaRevision, new byte[0]);
   }
 
+  /** How long it is before it is compressed, or 0 if only the digest is here. */
+  public int unpackedBytes() {
+    return body.length == 0 ? 0 : Squeeze.unpackedLength(body);
+  }
+
   /** How much of the catalog it takes at this node. */
   public int bytes() {
     return Long.BYTES + body.length;

@@ -132,6 +132,13 @@ public final class Squeeze {
     return items.toBytes();
   }
 
+  /** How long a body that is not joined would be once it is unpacked. */
+  public static int unpackedLength(byte[] body) {
+    var in = new In(body);
+    int kind = in.index();
+    return kind == PLAIN ? body.length : kind == ZSTD ? in.index() : kind;
+  }
+
   private static byte[] unpackOne(byte[] body, int maxLength) {
     var in = new In(body);
     int kind = in.index();

@@ -178,6 +178,9 @@ final class ProgramCalls {
                 if (!forced) {
                   EstimateJson.requireFit(accepted, fleet);
                 }
+                if (known.isEmpty()) {
+                  PlanRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
+                }
                 GuessGate.pass(
                     managing(exchange, supervisor),
                     name,

@@ -137,6 +137,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   at,
                   exchange.bearer().name(),
                   System.currentTimeMillis());
+          if (!same) {
+            PlanRoom.require(session, accepted.compiled().plan());
+          }
           GuessGate.pass(
               session,
               program.name(),
