@@ -3,6 +3,7 @@ package dev.tallymark.cli.cluster;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.cli.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,7 +28,7 @@ class AbuseIT {
   void up(@TempDir Path temp) throws Exception {
     Path schema = Shell.HOME.resolve("examples/northgate/schema.dl");
     cluster =
-        Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual", "--schema", schema);
+        Cluster.up(temp, "--depots", 3, "--tallies", 1, "--clock", "manual", "--schema", schema);
     admin = cluster.node("t0").as(cluster.adminToken());
   }
 
@@ -94,6 +95,27 @@ class AbuseIT {
         .filteredOn(line -> line.contains("xxxx"))
         .isNotEmpty()
         .allMatch(line -> line.length() < 1_000);
+  }
+
+  @Test
+  @KnownBug("the founding token has ended its depot")
+  void underAManualClockTheFoundingTokenCannotEndItsDepotEither() throws Exception {
+    assertThat(cluster.node("d002-a").insist("POST", "/v1/close", FOR_EVER).status())
+        .as("the founding token has ended its depot")
+        .isEqualTo(403);
+  }
+
+  @Test
+  @KnownBug("it still takes blinded values apart")
+  void aCapAlsoStopsAProgramThatWasRunningBeforeIt() throws Exception {
+    Node bob = admin.as(token("bob", "\"analyst\""));
+    bob.insist(
+        "PUT", "/v1/programs/early", HEAD + "o(t, substr(p, 0, 1)) :- scan{parcel: p, at: t}.");
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"bob\", \"values\": 1000}").is(200);
+
+    assertThat(bob.get("/v1/programs/early").is(200).json().has("suspended"))
+        .as("it still takes blinded values apart")
+        .isTrue();
   }
 
   private List<String> audit(String node) throws Exception {
