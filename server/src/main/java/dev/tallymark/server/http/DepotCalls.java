@@ -177,6 +177,9 @@ final class DepotCalls {
               if (reply instanceof Depot.Expired(var lines, long through)) {
                 throw expired(facts.linesOf(lines), through);
               }
+              if (reply instanceof Depot.FarAhead(var lines, long latest)) {
+                throw farAhead(facts.linesOf(lines), latest);
+              }
               if (!(reply instanceof Depot.Acked(int count, var late))) {
                 throw problem(reply);
               }
@@ -200,6 +203,16 @@ final class DepotCalls {
         "The facts on the lines in `late` are older than the retention, so the depot no longer knows"
             + " whether it held them. Nothing was stored. Send the others again.";
     return new Problem(409, detail).with("late", lines).with("expired_through", through);
+  }
+
+  private static Problem farAhead(List<Integer> lines, long latest) {
+    String detail =
+        "Line %d (counting from 0) has a time that is too far ahead of the depot's clock."
+            + " Nothing was stored.";
+    return new Problem(400, detail.formatted(lines.getFirst()))
+        .with("line", lines.getFirst())
+        .with("far_ahead", lines)
+        .with("latest", latest);
   }
 
   void close(Exchange exchange, Gate gate) {
@@ -395,6 +408,7 @@ final class DepotCalls {
       case Depot.Acked _,
           Depot.Late _,
           Depot.Expired _,
+          Depot.FarAhead _,
           Depot.Closed _,
           Depot.ClosedAheadReply _,
           Depot.ClockState _ ->

@@ -67,6 +67,7 @@ final class Evaluation implements InputOwner {
   Evaluation(
       Planned planned,
       Leash leash,
+      TickLimit ticks,
       Outlet outlet,
       Iterator<InputStream> saved,
       Arrangements arrangements,
@@ -92,7 +93,7 @@ final class Evaluation implements InputOwner {
                   : leash.create(setup, sink);
       if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
           instanceof Engine made) {
-        stages.put(stage, new TallyStage(made));
+        stages.put(stage, new TallyStage(made, ticks));
         extracts.add(planned, stage, made, this);
       }
     }
@@ -173,6 +174,10 @@ final class Evaluation implements InputOwner {
   @Override
   public void stop(String reason) {
     leash.stop(reason);
+  }
+
+  Cut limitTicks(int stage, Cut cut) {
+    return requireNonNull(stages.get(stage)).limit(cut);
   }
 
   Gauge gauge() {

@@ -4,18 +4,26 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
 import org.jspecify.annotations.Nullable;
 
 /** One stage of one program on one twin. */
 @SuppressWarnings("ReferenceEquality") // A new cut is a new object; comparing would cost as much.
 final class TallyStage {
   private final Engine engine;
+  private final TickLimit ticks;
   private @Nullable Cut given;
+
+  /** What the engine was handed for the cut that was given. */
+  private @Nullable Cut handed;
+
   private @Nullable Cut finished;
 
-  TallyStage(Engine engine) {
+  TallyStage(Engine engine, TickLimit ticks) {
     this.engine = engine;
+    this.ticks = ticks;
     given = last();
+    handed = given;
     finished = given;
   }
 
@@ -37,7 +45,12 @@ final class TallyStage {
   }
 
   boolean awaits(@Nullable Cut cut) {
-    return cut != null && cut != given && engine.awaits(cut);
+    return cut != null && cut != given && (engine.awaits(limit(cut)) || hasTicksLeft(cut));
+  }
+
+  /** The cut, with no more ticks than the engine should make next. */
+  Cut limit(Cut cut) {
+    return ticks.apply(cut, ticksReached(), engine);
   }
 
   /** The engine was at rest, and did not await this cut. */
@@ -51,13 +64,22 @@ final class TallyStage {
    */
   boolean work(Leash leash, @Nullable Cut cut) {
     Cut before = last();
-    if (cut != null && cut != given && before == given) {
+    if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
-      engine.advance(cut);
+      handed = limit(cut);
+      engine.advance(handed);
     }
     boolean done = leash.run(engine);
-    finished = last() == before ? finished : last();
-    return done && (cut == null || cut == given);
+    finished = last() == before ? finished : last() == handed ? given : last();
+    return done && (cut == null || (cut == given && !hasTicksLeft(cut)));
+  }
+
+  private boolean hasTicksLeft(Cut cut) {
+    return ticks.hasStepLeft(cut, ticksReached(), engine);
+  }
+
+  private long ticksReached() {
+    return handed == null ? Time.NEVER : handed.horizon();
   }
 
   private @Nullable Cut last() {
