@@ -152,7 +152,7 @@ class Judge:
             self.expect(not static, "B2 V2 V5", "an answer from static relations alone comes from a version that never held", *where)
             self.expect(not overtaken, "B2 V1 V2", "a change was accepted at a time that a delivered answer had passed", *where)
             self.expect(not late or overtaken, "B2 V1", "a version gave an answer beyond the end that it had been given", *where)
-            self.expect(not own or static or late, "B2 V1 V5", "an answer comes from a version that began after the answer's time", *where)
+            self.expect(not own or static or late, "B2 V1 V5" + " A13" * (version.after == timeline.start), "an answer comes from a version that began after the answer's time", *where)
         return found
 
     def closes_in(self, needs):
