@@ -14,3 +14,4 @@ Depots that are closed for ever or switched off set no stop. An arrangement is p
 A depot of an older build still judges by its greatest close, until it is upgraded.
 
 **Not mended.** While memory is that full, a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.
+Taking more from the other depots would use up the room that is left, and get the program suspended. `CrowdedPaceTest` has the first case as a known bug.

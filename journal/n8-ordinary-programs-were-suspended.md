@@ -12,3 +12,4 @@
 The memory quota can be exceeded by 3% of itself for each lower lane.
 
 **Not mended.** If each twin has suspended a different program, and that program's first facts have expired or a site is written off, an operator still has to resume it.
+Neither twin can then be copied without losing the only state of the other program. `NeedlessSuspensionTest` has this as a known bug.

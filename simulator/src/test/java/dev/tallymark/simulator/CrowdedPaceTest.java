@@ -14,11 +14,19 @@ class CrowdedPaceTest {
   private static final long MIB = 1 << 20;
   private static final long DAY = 24 * HOUR;
 
+  private static final String SORTED =
+      """
+
+      .decl sorted(parcel: symbol)
+      .output sorted
+      sorted(p) :- scan{parcel: p, status: "sorted"}.
+      """;
+
   private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 15 * MIB);
 
   @Test
   void aDepotThatHasLeftHoldsNobodyBack() {
-    Deployment missing = crowd(false);
+    Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
     fleet.close(Time.FOR_EVER, "d001");
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000");
@@ -30,12 +38,25 @@ class CrowdedPaceTest {
 
   @Test
   void aStreamThatIsClosedAheadHoldsNoProgramBack() {
-    assertProgressBesideAStreamThatIsClosedAhead(crowd(false));
+    assertProgressBesideAStreamThatIsClosedAhead(crowd(ScriptedFleet.unarrangedMissing()));
   }
 
   @Test
-  void norAnyArrangement() {
-    assertProgressBesideAStreamThatIsClosedAhead(crowd(true));
+  @KnownBug("an answer that needs no close")
+  void aSilentDepotHoldsBackOnlyTheAnswersThatNeedIt() {
+    Deployment both = crowd(ScriptedFleet.unarrangedMissing() + SORTED);
+    for (int hour = 1; hour <= 3; hour++) {
+      fleet.close(hour * HOUR, "d000");
+      fleet.settle();
+    }
+    fleet.scan("late", "d000", 4 * HOUR, "sorted");
+
+    assertThat(fleet.answers("t0", both)).as("an answer that needs no close").hasSize(1);
+  }
+
+  @Test
+  void aStreamThatIsClosedAheadHoldsNoArrangementBack() {
+    assertProgressBesideAStreamThatIsClosedAhead(crowd(ScriptedFleet.example("missing")));
   }
 
   private void assertProgressBesideAStreamThatIsClosedAhead(Deployment missing) {
@@ -50,8 +71,7 @@ class CrowdedPaceTest {
   }
 
   /** Fills most of the disk that the program's state may have. */
-  private Deployment crowd(boolean arranged) {
-    String source = arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing();
+  private Deployment crowd(String source) {
     Deployment missing = fleet.deploy("missing", source);
     for (int batch = 1; batch <= 50; batch++) {
       String name = " is a long name.".repeat(14) + batch;

@@ -1,4 +1,6 @@
 package dev.tallymark.simulator;
+import dev.tallymark.node.fleet.Change;
+import java.util.OptionalLong;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +84,24 @@ class NeedlessSuspensionTest {
     fleet.close(30 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
+  }
+
+  @Test
+  @KnownBug("the twins still each lack a program")
+  void theyAreMendedAlsoOnceTheFirstFactsHaveExpired() {
+    ScriptedFleet fleet = twins();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    Deployment quiet = fleet.deploy("quiet", ScriptedFleet.QUIET);
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    fleet.world.run(45_000);
+    fleet.tally("t0").watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
+    fleet.tally("t1").watchWith(new VerdictTest.Blaming(Set.of(quiet.mark())));
+    List.of("t0", "t1").forEach(node -> restart(fleet, node));
+    fleet.world.run(90_000);
+
+    assertThat(fleet.tally("t0").node().isWhole()).as("the twins still each lack a program").isTrue();
   }
 
   @Test
