@@ -12,3 +12,4 @@ lane in use must open a flow without naming a point that the log lacks. An owner
 **Cost.** A restored site takes nothing while it is cut off, or while a twin is down and not yet replaced. There is one more key in the store, and an optional flag in the pair's `State`.
 
 **What no check can show.** Facts that no tally node had heard of before both disks were lost. And disks that are both put back behind the product's back, with no `restore`, have no mark.
+To its nodes such a site is one that restarted while its line was down, which must serve. `RestoredSiteTest` has that case as a known bug.

@@ -9,7 +9,7 @@ And the runbook's steps for the catalog left the backup unused.
 `backup` copies a stopped store's files under its lock, and checks the copy. It refuses a member that has not finished copying the log.
 The runbook now restores the catalog's backup before any tally node starts. That is always safe, since a depot's newer copy still wins.
 
-**Test.** `BackupIT`, which follows both recipes.
+**Test.** `BackupIT`, which follows both recipes, and `CatalogBackupTest`, which also has the case that is not fixed.
 
 **Cost.** One new refusal.
 

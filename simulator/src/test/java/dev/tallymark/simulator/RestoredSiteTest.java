@@ -98,6 +98,21 @@ class RestoredSiteTest {
     assertThat(health("d000-a")).isEqualTo(new Health.Serving());
   }
 
+  @Test
+  @KnownBug("replies of a site that was put back by hand")
+  void disksThatWerePutBackWithNoRestoreAcknowledgeNothingEither() {
+    FakeDisk.Copy old = backUp();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    TALLIES.forEach(tally -> fleet.tally(tally).pause());
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying())
+        .as("replies of a site that was put back by hand")
+        .noneMatch(Depot.Acked.class::isInstance);
+  }
+
   private FakeDisk.Copy backUp() {
     fleet.scan("kept", "d000", HOUR, "arrive");
     fleet.close(HOUR, "d000");
