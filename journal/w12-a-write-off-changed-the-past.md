@@ -13,5 +13,5 @@
 **The tests.** `WriteOffPastTest`, and `WriteOffIT` for the refusal.
 
 **What it cost.** After a write-off, answers wait until every node's have been read once, which grows with their size. A node that is silent is waited for 10 s, and merged when it is back.
-If only that node had delivered an answer, the others may meanwhile give a labeled one in its place, and in the end every node has both. To wait for it without end would let one dead tally node stop a fleet that has just lost a site.
+If only that node had delivered an answer, the others may meanwhile give a labeled one in its place, and in the end every node has both. A test that is expected to fail shows that. To wait for it without end would let one dead tally node stop a fleet that has just lost a site.
 A program that is resumed or replaced still loses what it knew from the site, and labels its answers.

@@ -7,7 +7,7 @@
 **The fix.** A stream or a page is sent only once the answers and the `progress` in it are durable (`Subscription.whenDurable`). A twin sends nothing to the answers until the points of the closes that it has heard are durable (`FurthestPoints`).
 Both share their syncs with whatever else waits. We found nothing cheaper that is safe: a node with no twin has no other record of the close.
 
-**The tests.** `DurableDeliveryTest`. The simulator's subscribers wait for the sync too.
+**The tests.** `DurableDeliveryTest`, and `ApiTest` for the stream. The simulator's subscribers wait for the sync too.
 
 **What it cost.** An answer that waited for a close now also waits for two syncs, one after the other, and a streamed one for one or two. Reading a backlog waits once. We have not measured it at the full size.
 A streamed answer is durable too, but the point of its fact is known only from the next seal. A site that loses both disks within those two seconds is not known for an old copy.

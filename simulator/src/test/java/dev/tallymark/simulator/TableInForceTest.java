@@ -1,5 +1,8 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
+
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.tooLate;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +59,23 @@ class TableInForceTest {
     for (String node : List.of("t0", "t1", "t2")) {
       assertThat(admin.rowsAt(node, program)).containsExactly("north v1", "west v2");
     }
+  }
+
+  @Test
+  void underAWallClockATableIsInForceAtItsTimeThoughNothingIsClosed() {
+    var wall = new ClosingClock(1, OptionalLong.of(60_000));
+    List.of("d000", "d001").forEach(one -> fleet.catalog.apply(new Change.ReportClock(one, wall)));
+    admin.putRegion("north");
+    Deployment program = admin.deploy("named", NAMED);
+    long from = fleet.world.wallMillis() + 30_000;
+    admin.putRegion("west", from);
+    fleet.world.run(15_000);
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1");
+
+    fleet.world.run(15_000);
+
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1", "west v2");
+    assertThat(admin.putRegion("east", from)).isEqualTo(tooLate("named", from + 1));
   }
 
   /** Seeds 70160, 303758, 1300958 and 1307472. */

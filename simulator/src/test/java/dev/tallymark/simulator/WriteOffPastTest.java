@@ -66,6 +66,25 @@ class WriteOffPastTest {
   }
 
   @Test
+  @KnownBug("one count for each hour")
+  void aCountThatOnlyASilentNodeHadDeliveredIsTheOnlyOneToo() {
+    Deployment program = admin.deploy("scans", COUNT);
+    loseWhatOnlyT2Has(
+        () -> {
+          fleet.scan("A", "d000", 2_000, "arrive");
+          fleet.scan("B", "d001", 2_000, "arrive");
+          fleet.close(2 * HOUR, "d000", "d001");
+        });
+    fleet.tally("t2").crash();
+
+    writeOff();
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+
+    assertThat(admin.rowsAt("t2", program)).as("one count for each hour").containsExactly("2 v1");
+  }
+
+  @Test
   void aProgramThatIsEvaluatedAfreshGivesNothingBelowItsProgress() {
     Deployment program = admin.deploy("scans", COUNT);
     fleet.scan("A", "d000", 2_000, "arrive");

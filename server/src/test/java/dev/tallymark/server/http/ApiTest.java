@@ -87,6 +87,8 @@ class ApiTest {
   private final List<Socket> sockets = new ArrayList<>();
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
   private volatile Function<Fleet, Catalog> catalogOf = CutOffCatalog::new;
+  private final List<Runnable> awaitingSync = new CopyOnWriteArrayList<>();
+  private volatile boolean syncsHang;
   private volatile boolean fallsQuiet;
   private volatile boolean knowsTheCatalog;
   private volatile Health health = new Health.Serving();
@@ -161,6 +163,15 @@ class ApiTest {
       wake.run();
       return Collections.nCopies(
           max, new Answer(FactLinesTest.READING, ROW, 0, Need.NOTHING, Optional.empty(), "c", 1));
+    }
+
+    @Override
+    public void whenDurable(Runnable task) {
+      if (syncsHang) {
+        awaitingSync.add(task);
+      } else {
+        task.run();
+      }
     }
 
     @Override
@@ -549,6 +560,20 @@ class ApiTest {
     BufferedReader reply = call("GET /v1/programs/p/answers", "");
     sockets.getLast().setSoTimeout(15_000);
     assertThat(reply.lines().filter(line -> line.startsWith(":")).findFirst()).isPresent();
+  }
+
+  @Test
+  void noAnswerIsSentBeforeItIsDurable() throws Exception {
+    syncsHang = true;
+    serveTally();
+    BufferedReader reply = call("GET /v1/programs/p/answers", "");
+    until(() -> !awaitingSync.isEmpty());
+    assertThat(reply.lines().takeWhile(line -> !line.startsWith(": keep-alive")))
+        .noneMatch(line -> line.startsWith("event: answer"));
+
+    loop.execute(awaitingSync.getFirst());
+
+    assertThat(reply.lines().filter(line -> line.startsWith("event: answer")).findFirst()).isPresent();
   }
 
   @Test

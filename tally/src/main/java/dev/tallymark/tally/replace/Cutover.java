@@ -87,6 +87,9 @@ final class Cutover {
   private List<Long> unaffected = List.of();
   private ClosedPast past = ClosedPast.NONE;
 
+  /** How far the depots have closed, if they were asked. */
+  private long closed = Time.NEVER;
+
   /** The depots that have closed ahead at some time, and gave no reply. */
   private List<Site> silentAhead = List.of();
 
@@ -146,16 +149,18 @@ final class Cutover {
         fleet.sites().values().stream()
             .filter(site -> site.status().closedAhead().isPresent())
             .toList();
-    if (!isTable && ahead.isEmpty()) {
+    // The progress of a suspended program does not tell how far the fleet has come.
+    boolean suspended = programs.stream().anyMatch(it -> context.answers.suspended(it).isPresent());
+    if (!isTable && !suspended && ahead.isEmpty()) {
       awaitSites(0, then);
       return;
     }
     context.depots.accept(
         logs -> {
           silentAhead = ahead.stream().filter(one -> logs.silent().contains(one.depot())).toList();
-          if (isTable) {
-            past = ClosedPast.of(logs, fleet, context.host.clock().wallMillis());
-          }
+          ClosedPast found = ClosedPast.of(logs, fleet, context.host.clock().wallMillis());
+          closed = found.closed();
+          past = isTable ? found : ClosedPast.NONE;
           long open = fleet.sites().values().stream().filter(Site::isOpen).count();
           if (2L * logs.ends().size() < open) {
             finish(new ReplaceOutcome.TooFewDepots());
@@ -233,7 +238,7 @@ final class Cutover {
     long[] reached = highWater(replies).toArray();
     for (int i = 0; i < reached.length && revision.at().isEmpty(); i++) {
       long progress = replies.of(i, LogMark::progress).max().orElse(Time.NEVER);
-      long present = Math.max(progress, context.host.clock().wallMillis());
+      long present = Math.max(Math.max(progress, closed), context.host.clock().wallMillis());
       if (reached[i] > present && reached[i] - present > MAX_AHEAD_MILLIS) {
         ahead.put(programs.get(i).name(), reached[i]);
       }

@@ -211,9 +211,9 @@ final class LogPoll {
   private void reply(
       String to, long name, long version, long fence, List<Long> origins, boolean highWater) {
     Fleet fleet = catalog.current();
-    if (fence == NO_FENCE
-        ? fleet.version() >= version && hasCaughtUpWith(origins, fleet)
-        : vouched.contains(fence)) {
+    // It must know of every node that the asker knows to be removed, since those are not asked.
+    if (fleet.version() >= version
+        && (fence == NO_FENCE ? hasCaughtUpWith(origins, fleet) : vouched.contains(fence))) {
       var wanted = new HashSet<>(origins);
       var unknown = new HashMap<Long, OptionalLong>();
       fleet.programs().values().stream()
