@@ -118,7 +118,8 @@ class ForgottenSubscribersTest {
   @Test
   void aDepotThatHasLeftIsNotWaitedFor() {
     fleet.close(1_000, "d000");
-    fleet.closeAhead(Time.FOR_EVER, "d001");
+    fleet.close(Time.FOR_EVER, "d001");
+    fleet.world.run(30_000);
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
     fleet.tally("t0").crash();
     fleet.tally("t0").start();

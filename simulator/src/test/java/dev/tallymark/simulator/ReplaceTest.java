@@ -306,6 +306,7 @@ class ReplaceTest {
         """);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     fleet.catalog.apply(new Change.Expire(HOUR, HOUR));
+    fleet.settle(); // The depots now report their closes.
     Fleet before = fleet.catalog.fleet();
 
     assertThat(putRegions("north", "north", 5 * HOUR))
