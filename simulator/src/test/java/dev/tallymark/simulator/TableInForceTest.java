@@ -1,14 +1,13 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.ClosingClock;
-
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.tooLate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReplaceOutcome;

@@ -59,7 +59,8 @@ public record Site(
 
   /** Whether the catalog knows that it has closed every stream for ever. */
   public boolean hasLeft() {
-    return status.closes().through() == Time.FOR_EVER || status.closedAhead().filter(ahead -> ahead.through() == Time.FOR_EVER).isPresent();
+    return status.closes().through() == Time.FOR_EVER
+        || status.closedAhead().filter(ahead -> ahead.through() == Time.FOR_EVER).isPresent();
   }
 
   /** Whether it has joined, and may still take facts. */

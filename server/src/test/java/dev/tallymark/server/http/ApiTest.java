@@ -573,7 +573,8 @@ class ApiTest {
 
     loop.execute(awaitingSync.getFirst());
 
-    assertThat(reply.lines().filter(line -> line.startsWith("event: answer")).findFirst()).isPresent();
+    assertThat(reply.lines().filter(line -> line.startsWith("event: answer")).findFirst())
+        .isPresent();
   }
 
   @Test
