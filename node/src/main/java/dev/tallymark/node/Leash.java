@@ -72,6 +72,7 @@ public final class Leash {
   private long explainedBytes;
   private long stateBytes;
 
+  private long pendingCandidates;
   private long outputSinceRest;
   private boolean resting = true;
   private boolean swollen;
@@ -228,6 +229,7 @@ public final class Leash {
   /** {@code unpaged} is the part that is not in {@link #pages}. It is seldom asked for. */
   public void weigh(long bytes, LongSupplier unpaged) {
     stateBytes = bytes;
+    room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
     long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
     kennel.weigh(this, onHeap, onDisk, bytes - explainedBytes);
@@ -244,6 +246,11 @@ public final class Leash {
       excusedBytes = kennel.requeue(excusedBytes, bytes);
     }
     return excusedBytes;
+  }
+
+  /** So many of its candidates wait. Each keeps what one input earns, however long that takes. */
+  public void waitsWith(long candidates) {
+    pendingCandidates = candidates;
   }
 
   /** The program has nothing left to do. */
@@ -318,8 +325,8 @@ public final class Leash {
     if (resting) {
       resting = false;
       long now = clock.steadyMillis();
-      workDebt.idle(now - since, stateBytes * WORK_SAVED_PER_BYTE);
-      outputDebt.idle(now - since, stateBytes * OUTPUT_SAVED_PER_BYTE);
+      workDebt.idle(now - since, stateBytes * WORK_SAVED_PER_BYTE, pendingCandidates);
+      outputDebt.idle(now - since, stateBytes * OUTPUT_SAVED_PER_BYTE, pendingCandidates);
       since = now;
     }
   }
