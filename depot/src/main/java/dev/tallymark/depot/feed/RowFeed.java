@@ -8,6 +8,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowPace;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
@@ -44,6 +45,10 @@ final class RowFeed {
       id = target.id;
       this.target = target;
       this.limit = limit;
+    }
+
+    boolean hasReachedStop(List<Mark> closes) {
+      return stop != Time.FOR_EVER && Mark.of(closes, target.projection.stream()).through() >= stop;
     }
   }
 
@@ -202,9 +207,10 @@ final class RowFeed {
     if (!old && !hasStops) {
       return group;
     }
-    long closed = log.prefix(place.position).horizon();
+    CommittedLog.Prefix before = log.prefix(place.position);
+    long closed = before.horizon();
     Predicate<Cursor> isStopped =
-        cursor -> closed >= cursor.stop || (old && closed >= cursor.limit);
+        cursor -> cursor.hasReachedStop(before.marks()) || (old && closed >= cursor.limit);
     List<Cursor> stopped = group.stream().filter(isStopped).toList();
     if (!stopped.isEmpty()) {
       group.removeIf(isStopped);

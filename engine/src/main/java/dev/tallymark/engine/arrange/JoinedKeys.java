@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ final class JoinedKeys {
   private final Arrangement arrangement;
   private final List<KeySource> sources;
   private final Engine engine;
+  private final Pages pages;
   private final int mostKeys;
   private final Consumer<byte[]> onSearch = this::add;
   private final TriggerCursor cursor;
@@ -47,8 +49,10 @@ final class JoinedKeys {
       List<KeySource> sources,
       TriggerCursor cursor,
       Engine engine,
+      Pages pages,
       int mostKeys,
       long from) {
+    this.pages = pages;
     this.cursor = cursor;
     this.table = table;
     this.sources = sources;
@@ -97,6 +101,10 @@ final class JoinedKeys {
       bytes += watch.bytes();
     }
     return bytes;
+  }
+
+  long pagedBytes() {
+    return watches.stream().mapToLong(KeyWatch::pagedBytes).sum();
   }
 
   void close() {
@@ -159,7 +167,7 @@ final class JoinedKeys {
   }
 
   private void watchUpTo(int keys) {
-    watches.add(arrangement.watches().open(keys, 1 + mostKeys / KEYS_PER_NOTED_ROW));
+    watches.add(arrangement.watches().open(keys, 1 + mostKeys / KEYS_PER_NOTED_ROW, pages));
   }
 
   private void stopWatching() {

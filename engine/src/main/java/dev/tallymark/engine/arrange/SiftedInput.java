@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
@@ -43,6 +44,7 @@ final class SiftedInput extends ArrangedInput {
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable table;
   private final Engine engine;
+  private final Pages pages;
   private final int watchedKeys;
   private final HistorySkip history;
   private final LongSupplier wallMillis;
@@ -63,11 +65,13 @@ final class SiftedInput extends ArrangedInput {
       ArrangedRead read,
       Map<String, ArrangedTable> tables,
       Engine engine,
+      Pages pages,
       ArrangementLimits limits,
       HistorySkip history,
       LongSupplier wallMillis) {
     super(schema, read, Optional.ofNullable(tables.get(read.relation())).orElseThrow());
     this.engine = engine;
+    this.pages = pages;
     watchedKeys = limits.watchedKeys();
     this.history = history;
     this.schema = schema;
@@ -93,7 +97,13 @@ final class SiftedInput extends ArrangedInput {
   @Override
   long bytes() {
     return (joinedKeys == null ? 0 : joinedKeys.bytes())
-        + (cursor == null ? 0 : cursor.filter().bytes());
+        + (cursor == null ? 0 : cursor.bytes())
+        + (eagerCursor == null ? 0 : eagerCursor.bytes());
+  }
+
+  @Override
+  long pagedBytes() {
+    return joinedKeys == null ? 0 : joinedKeys.pagedBytes();
   }
 
   @Override
@@ -120,7 +130,7 @@ final class SiftedInput extends ArrangedInput {
       List<KeySource> sources =
           joined.stream().flatMap(one -> one.keySource().stream()).distinct().toList();
       joinedKeys =
-          new JoinedKeys(table, sources, eagerCursor, engine, watchedKeys, firstUnsifted());
+          new JoinedKeys(table, sources, eagerCursor, engine, pages, watchedKeys, firstUnsifted());
     }
   }
 

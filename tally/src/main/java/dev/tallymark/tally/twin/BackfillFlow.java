@@ -7,9 +7,11 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   private ProgramSet members;
   private @Nullable Coverage unpublished;
   private long horizon;
+  private Reach reach;
   private long heardAt;
   private boolean ended;
 
@@ -53,7 +56,18 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     queue = new FlowQueue(heardAt);
     Coverage.Cursor coverage = frontier.coverage(depot).cursor();
     horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
+    Coverage.Cursor again = frontier.coverage(depot).cursor();
+    reach =
+        programs.stream()
+            .map(again::of)
+            .min(Comparator.comparingLong(Reach::position))
+            .orElseThrow();
     link = new Inlink(host, route, this);
+  }
+
+  /** The part of the log that the twin has taken from it. */
+  Reach reach() {
+    return reach;
   }
 
   String depot() {
@@ -146,6 +160,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   public void sealed(byte[] bytes) {
     DepotClaim claim = frontier.decode(bytes);
     horizon = claim.current() ? Time.FOR_EVER : claim.coverage().usual().horizon();
+    reach = claim.coverage().usual();
     owner.afterTaken(() -> apply(claim));
   }
 
