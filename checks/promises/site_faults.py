@@ -184,8 +184,10 @@ class SiteFaults(MachineFaults):
         time.sleep(15)
         self.run.record.note("episode", name="upgrade")
         self.fleet.product = self.run.product
+        self.fleet.kill_proxy()  # an older proxy would drop the kinds of message that it does not know
         self.command("up")
         self.fleet.reload()
+        self.fleet.set_network()
         nodes, is_well = self.rng.sample(list(self.fleet.nodes), len(self.fleet.nodes)), True
         for node in nodes:
             with self.kill(node):
