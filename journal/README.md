@@ -231,3 +231,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
 - [N5: two large bodies ended both members of a small depot](n5-two-large-bodies.md): each member counted its own bodies, but not their copies or its peer's.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
+- [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import java.time.Instant;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -65,7 +66,9 @@ public final class BackupCommand extends FleetCommand {
     }
     Path claimed = data.resolve("backup-under-way");
     try (var _ = Folders.lock(dir.run(name + ".backup.lock"))) {
-      long taken = System.currentTimeMillis();
+      // The site may have gone on without a node that is stopped.
+boolean running = new Presence(dir, name).isRunning();
+long taken = running ? System.currentTimeMillis() : lastWritten(Backup.storeIn(data));
       Folders.delete(claimed);
       try {
         snapshot(dir, node, data, claimed);
@@ -74,6 +77,9 @@ public final class BackupCommand extends FleetCommand {
         Folders.delete(claimed);
       }
       Backup.finish(to, config, node, taken);
+if (!running) {
+System.err.printf("warning: %s is stopped. The backup lacks whatever the others took after it last wrote, at %s.%n", name, Instant.ofEpochMilli(taken));
+}
     } catch (Disk.Failure | Store.Foreign failure) {
       throw new BadConfig(
           "There is no backup, since the store could not be read: " + failure.getMessage());
@@ -81,7 +87,15 @@ public final class BackupCommand extends FleetCommand {
     System.out.printf("Backed up %s from %s to %s%n", Backup.read(to, config).subject(), name, to);
   }
 
-  private void snapshot(FleetDir dir, Endpoint node, Path data, Path claimed)
+  private static long lastWritten(Path store) throws IOException {
+long last = 0;
+for (Path file : Folders.list(store)) {
+if (Files.size(file) > 0) { last = Math.max(last, Files.getLastModifiedTime(file).toMillis()); }
+}
+return last;
+}
+
+private void snapshot(FleetDir dir, Endpoint node, Path data, Path claimed)
       throws IOException, InterruptedException {
     if (new Presence(dir, name).isRunning()) {
       askForSnapshot(dir, node);

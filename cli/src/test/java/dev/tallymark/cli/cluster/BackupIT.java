@@ -1,5 +1,6 @@
 package dev.tallymark.cli.cluster;
 
+import dev.tallymark.server.Json;
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static dev.tallymark.cli.cluster.Shell.succeed;
@@ -90,7 +91,9 @@ class BackupIT {
               "backup", "--dir", cluster.dir(), "t0", "--to", temp.resolve("while it serves")));
 
       succeed(tallymark("down", "--dir", cluster.dir()));
-      succeed(tallymark("backup", "--dir", cluster.dir(), "t0", "--to", backup));
+      long stopped = System.currentTimeMillis();
+succeed(tallymark("backup", "--dir", cluster.dir(), "t0", "--to", backup));
+assertThat(Json.MAPPER.readTree(backup.resolve("backup.json")).get("taken").asLong()).as("the time that the backup is of").isLessThanOrEqualTo(stopped);
       destroy(tally);
       destroy(cluster.node("t1"));
       succeed(tallymark("restore", "--dir", cluster.dir(), "t1", "--from", backup));

@@ -134,7 +134,29 @@ class KafkaLossIT {
     }
   }
 
-  private void send(String topic, String parcel, long at) throws Exception {
+  @Test
+void theUrlOfAnotherDepotIsRefused() throws Exception {
+HttpServer other = fakeNode("manual", new ArrayList<>());
+try {
+assertThat(site.start("kafka-source --depot d001 --topic any=scan --closes clock --url " + urlOf(other)).lastWords()).contains("a node of d001");
+} finally { other.stop(0); }
+}
+
+@Test
+void aRestartAloneDoesNotAcceptTheLossOfATopic() throws Exception {
+site.topic("again", 1);
+send("again", "first", 1_000);
+String line = "kafka-source --depot d000 --topic again=scan --closes marks --group again";
+Connector source = site.start(line);
+Site.eventually(source, "the commit", () -> site.broker.committed("again") == 1);
+site.broker.admin.deleteTopics(List.of("again")).all().get();
+Shell.eventually("the offsets to go with the topic", () -> site.broker.committed("again") == 0);
+site.topic("again", 1);
+assertThat(source.lastWords()).contains("made again");
+assertThat(site.start(line).lastWords()).contains("made again");
+}
+
+private void send(String topic, String parcel, long at) throws Exception {
     site.producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
   }
 
