@@ -4,8 +4,11 @@ import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.Handover;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
@@ -21,6 +24,8 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
@@ -32,6 +37,8 @@ public final class Compiler {
 
   /** A plan that is right only on the facts of its look-back, and the analysis behind it. */
   public record Compiled(Analysis analysis, Plan plan, LookBack lookBack) {}
+
+  record Run(Analysis analysis, StartPoint startPoint) {}
 
   private Compiler() {}
 
@@ -45,9 +52,56 @@ public final class Compiler {
   /** A plan for the answers after a start point, which reads no further back than they need. */
   public static Result<Compiled> compile(
       Schema schema, Source source, Layout layout, StartPoint startPoint) {
+    return compile(schema, source, layout, startPoint, _ -> schema);
+  }
+
+  /**
+   * The same for a version with predecessors, each of which sees its own revision of the schema.
+   * The result's start point names only those predecessors that the plan needs.
+   */
+  public static Result<Compiled> compile(
+      Schema schema,
+      Source source,
+      Layout layout,
+      StartPoint startPoint,
+      IntFunction<Schema> revisions) {
     return Language.check(schema, source)
-        .then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())))
-        .then(analysis -> plan(analysis, layout, startPoint));
+        .then(
+            program ->
+                analyze(
+                    program,
+                    startPoint,
+                    one ->
+                        one.source().isEmpty()
+                            ? Result.of(program, List.of())
+                            : Language.check(
+                                revisions.apply(one.schemaRevision()),
+                                new Source(source.name(), one.source()))))
+        .then(run -> plan(run.analysis, layout, run.startPoint));
+  }
+
+  /** The rules of one run, with those that take over rows from its predecessors. */
+  static Result<Run> analyze(
+      Program program, StartPoint startPoint, Function<Predecessor, Result<Program>> check) {
+    RunScope scope = startPoint.scope();
+    Result<Analysis> own = Analyzer.analyze(ScopedProgram.of(program, scope));
+    if (scope.predecessors().isEmpty() || own.value().isEmpty()) {
+      return own.then(analysis -> Result.of(new Run(analysis, startPoint), List.of()));
+    }
+    var handover = new Handover(own.orElseThrow(), startPoint);
+    for (Predecessor one : scope.predecessors()) {
+      var itsScope = new RunScope(Time.FOR_EVER, one.tables(), List.of());
+      // If this build refuses the old rules, it cannot tell what they derive.
+      check
+          .apply(one)
+          .then(old -> Analyzer.analyze(ScopedProgram.of(old, itsScope)))
+          .value()
+          .ifPresent(old -> handover.add(one, old));
+    }
+    var narrowed =
+        new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
+    return (handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program()))
+        .then(analysis -> Result.of(new Run(analysis, narrowed), List.of()));
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */
@@ -137,7 +191,9 @@ public final class Compiler {
     Optional<Analysis> analyzed =
         restricted.program().equals(whole.program())
             ? Optional.of(whole)
-            : Analyzer.analyzeGuarded(restricted.program()).value();
+            : Analyzer.analyzeGuarded(restricted.program())
+                .value()
+                .filter(guarded -> thresholds(guarded) == thresholds(whole));
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->
@@ -146,5 +202,13 @@ public final class Compiler {
                         plan ->
                             Result.of(
                                 new Compiled(analysis, plan, restricted.lookBack()), List.of())));
+  }
+
+  /**
+   * A guard can rule out an overflow, and so let an aggregate stream that would have waited. Its
+   * rows would then have other stamps than in the run before.
+   */
+  private static long thresholds(Analysis analysis) {
+    return analysis.points().stream().filter(Analysis.Streams.class::isInstance).count();
   }
 }

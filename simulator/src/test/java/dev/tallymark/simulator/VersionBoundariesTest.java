@@ -10,8 +10,10 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +92,109 @@ class VersionBoundariesTest {
         .containsExactlyInAnyOrderElementsOf(fleet.answers("t0", untouched));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShorterWindowLosesNoAlertThatBothVersionsDerive(boolean rowHasATime) {
+    Deployment program = deploy(missing(24, rowHasATime));
+    fleet.scan("early", "d000", HOUR, "arrive");
+    fleet.scan("between", "d000", 10 * HOUR, "arrive");
+    fleet.scan("found in time for the old rules", "d000", 11 * HOUR, "arrive");
+    fleet.scan("late", "d000", 20 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    replace(missing(12, rowHasATime), 30 * HOUR);
+    fleet.scan("found in time for the old rules", "d001", 31 * HOUR, "delivered");
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program))
+        .containsExactlyInAnyOrder("early v1", "between v2", "late v2");
+  }
+
+  @Test
+  void aRowThatIsStillOpenPassesThroughAShortVersion() {
+    Deployment program = deploy(missing(24, true));
+    fleet.scan("A", "d000", 10 * HOUR, "arrive");
+    replace(missing(12, true), 30 * HOUR);
+    replace(missing(13, true), 31 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactly("A v3");
+  }
+
+  @Test
+  void aLongerWindowNeedsNoOldRules() {
+    deploy(missing(12, true));
+    replace(missing(24, true), 30 * HOUR);
+
+    assertThat(now().startPoint().scope().predecessors()).isEmpty();
+  }
+
+  @Test
+  void aTableThatShortensAWaitLosesNoAlert() {
+    Deployment program =
+        deploy(
+            """
+            .decl o(parcel: symbol, at: time)
+            .output o
+            o(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, r), hours = strlen(r),
+                !{ scan{parcel: p, at: u}, t < u, u <= t + hours * 1h }.
+            """);
+    putRegion("ten  hours", HOUR);
+    fleet.scan("A", "d000", 15 * HOUR, "arrive");
+    putRegion("2h", 20 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactly("A v3");
+  }
+
+  @Test
+  void aRowBearsTheEarliestVersionThatDerivesItHoweverLateThatComes() {
+    String rules =
+        ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
+    Deployment program = deploy(rules.formatted("x"));
+    replace(rules.formatted("y"), 1000);
+    fleet.scan("A", "d000", 5000, "arrive");
+    fleet.world.run(10_000);
+    fleet.scan("A", "d001", 200, "arrive");
+    fleet.close(9000, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactly("A v1");
+    assertThat(rowsAt("t1", program)).containsExactly("A v1");
+  }
+
+  @Test
+  void aWindowMayGrowOnlyFromATimeAtWhichItReachesNoExpiredAnswer() {
+    Deployment program = deploy(missing(24, true));
+    fleet.catalog.apply(new Change.Retain(OptionalLong.empty(), OptionalLong.of(12 * HOUR)));
+    fleet.scan("expired", "d000", HOUR, "arrive");
+    fleet.scan("new", "d000", 20 * HOUR, "arrive");
+    fleet.close(40 * HOUR, "d000", "d001");
+    fleet.world.run(40_000);
+
+    assertThat(tryToReplace(missing(48, true), 40 * HOUR).toString()).contains("would come twice");
+    replace(missing(48, true), 52 * HOUR);
+    fleet.close(53 * HOUR, "d000", "d001");
+    assertThat(rowsAt("t0", program)).containsExactly("new v1");
+  }
+
+  private static String missing(int hours, boolean rowHasATime) {
+    return """
+        .decl o(parcel: symbol%s)
+        .output o
+        o(p%s) :- scan{parcel: p, at: t, status: "arrive"}, !{ scan{parcel: p, at: u}, t < u, u <= t + %dh }.
+        """
+        .formatted(rowHasATime ? ", at: time" : "", rowHasATime ? ", t" : "", hours);
+  }
+
+  private void putRegion(String name, long from) {
+    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", name))));
+    var request = new NewTable(rows, OptionalLong.of(from), "admin", 0, false);
+    var outcome = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    assertThat(finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
   private Deployment deploy(String source) {
     var compiled =
         CompiledProgram.compile(
@@ -106,6 +211,10 @@ class VersionBoundariesTest {
   }
 
   private void replace(String text, long at) {
+    assertThat(tryToReplace(text, at)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome tryToReplace(String text, long at) {
     var request =
         new NewSource(
             "alerts", now().origin(), text, 0, LocalWork.AT_DEPOTS, OptionalLong.of(at), "ann", 0);
@@ -113,9 +222,13 @@ class VersionBoundariesTest {
     fleet
         .tally("t0")
         .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    return finish(outcome);
+  }
+
+  private ReplaceOutcome finish(List<ReplaceOutcome> outcome) {
     fleet.world.runUntil(() -> !outcome.isEmpty(), 20_000);
     fleet.settle();
-    assertThat(outcome).singleElement().isInstanceOf(ReplaceOutcome.Done.class);
+    return outcome.getFirst();
   }
 
   /** The first column of each answer, and its version. */
