@@ -1323,6 +1323,7 @@ components:
       required: [clock, streams, statics, types]
       properties:
         depot: {type: string, description: 'Only at a depot.'}
+        fleet_clock: {enum: [wall, manual], description: 'Only at a depot, whose own clock may differ.'}
         confirmed: {type: boolean, description: 'The catalog has just confirmed that it is the newest.'}
         clock: {enum: [wall, manual]}
         close_allowance_ms: {type: integer, format: int64}

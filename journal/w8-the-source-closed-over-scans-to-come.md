@@ -4,7 +4,7 @@
 
 **Cause.** It noticed trouble only in its own calls, trusted its own time of day, and a setting in the depot's log overrode `manual-depots.txt`.
 
-**Fix.** A second thread asks Kafka each second, and a gap between replies starts the `Grace` again. A close goes by the earlier of the source's clock and the depot's. A listed depot refuses `wall` with 409, and a history load leaves it manual. The source checks every node of the depot, at its start and every 10 s.
+**Fix.** A second thread asks Kafka each second, and a gap between replies starts the `Grace` again. A close goes by the earlier of the source's clock and the depot's. A listed depot refuses `wall` with 409, and a history load leaves it manual. The source checks every node of the depot, at its start and every 10 s. Under a wall clock, a fact or a mark that is over a day ahead is a bad record.
 
 **Tests.** `GraceTest`, `KafkaLossIT` and `IngestTest`.
 

@@ -1,5 +1,6 @@
 package dev.tallymark.connect;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.client.DepotClient;
@@ -26,10 +27,13 @@ final class Delivery {
 
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
-  private final DepotClient depot;
+  private static final Duration MAX_AHEAD = Duration.ofDays(1);
+
+private final DepotClient depot;
   private final DepotClient.Late policy;
   private final Optional<Outlet> rejects;
-  private long stored;
+  private long latestMark = Long.MIN_VALUE;
+private long stored;
   private long late;
   private long rejected;
 
@@ -85,7 +89,17 @@ final class Delivery {
     return insist(depot::clock).required("now").longValue();
   }
 
-  void close(long through, List<String> streams) throws InterruptedException {
+  /** Whether a mark is further ahead than the depot would close, so that its producer's clock is wrong. */
+boolean isFarAhead(long mark) throws InterruptedException {
+if (mark > latestMark && mark != Long.MAX_VALUE) {
+boolean followsTimeOfDay = insist(depot::schema).path("fleet_clock").asString("").equals("wall");
+latestMark = followsTimeOfDay ? depotTime() + MAX_AHEAD.toMillis() : Long.MAX_VALUE;
+return mark > latestMark;
+}
+return false;
+}
+
+void close(long through, List<String> streams) throws InterruptedException {
     var _ =
         insist(
             () -> {

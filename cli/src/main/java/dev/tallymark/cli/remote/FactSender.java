@@ -59,7 +59,10 @@ final class FactSender {
               Failure.ofCall(e).exit(),
               rows.get(problem.get("line").asInt()).place() + ": this line" + what);
         }
-        if (problem.path("late").isEmpty()) {
+        if (!problem.path("far_ahead").isEmpty()) {
+throw new Failure(Exit.NO, rows.get(problem.at("/far_ahead/0").asInt()).place() + ": this line's time is too far ahead of its depot's.");
+}
+if (problem.path("late").isEmpty()) {
           throw e;
         }
         rows =

@@ -91,7 +91,19 @@ class KafkaLossIT {
   }
 
   @Test
-  void aListedDepotIsNotHandedToTheClock() throws Exception {
+void aMarkOrAFactFromTheFarFutureIsSetAside() throws Exception {
+site.topic("future", 1);
+site.topic("rejects", 1);
+long nextYear = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+send("future", "too soon", nextYear);
+site.producer.send(Site.mark("future", 0, nextYear)).get();
+try (Connector source = site.start("kafka-source --depot d000 --topic future=scan --closes marks --group future --rejects rejects")) {
+Site.eventually(source, "the commit", () -> site.broker.committed("future") == 2);
+}
+assertThat(site.broker.read("rejects")).hasSize(2);
+}
+
+@Test void aListedDepotIsNotHandedToTheClock() throws Exception {
     site.cluster
         .node("d000-a")
         .as(site.cluster.adminToken())
