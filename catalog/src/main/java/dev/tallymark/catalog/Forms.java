@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
@@ -134,6 +135,12 @@ final class Forms {
         out.octet(BY_CALLER).text(caller.name()).flag(caller.admin());
         writeChange(asked, out.text(caller.tokenHash().orElse("")));
       }
+      case Change.Admit c when !c.endedStreams().isEmpty() ->
+          out.octet(118)
+              .text(c.depot())
+              .signed(c.joinedAt())
+              .text(c.sponsor())
+              .list(c.endedStreams(), (stream, o) -> o.natural(stream));
       case Change.Admit c -> out.octet(73).text(c.depot()).signed(c.joinedAt()).text(c.sponsor());
       case Change.WriteOffSite c -> out.octet(74).text(c.depot()).text(c.reason()).text(c.by());
       case Change.ChooseTwin(long round, WriteOff.Choice choice, var survived) -> {
@@ -144,6 +151,7 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
       case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
       case Change.ChooseAgain c -> out.octet(76).natural(c.round());
       case Change.ReportOldCopy c -> c.lacks().write(out.octet(70).text(c.depot()));
@@ -189,6 +197,9 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
+      case 118 ->
+          new Change.Admit(in.text(), in.signed(), in.text(), List.copyOf(in.list(In::index)));
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));

@@ -243,6 +243,11 @@ public final class Twin {
     moved();
   }
 
+  /** Whether a change of programs now would end some flow before it had carried anything. */
+  public boolean isOpeningFlows() {
+    return frontier.isOpeningFlows();
+  }
+
   public void receive(Route route, String from, Forward message) {
     if (route.from() != Route.DEPOT) {
       inbox.receive(route.from(), from, message);
@@ -436,11 +441,11 @@ public final class Twin {
   }
 
   private void send(Planned planned, Item.Derived item) {
-    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer answer)) {
+    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, item);
     } else if (!isBeforeStart(planned, item.tuple())
         && planned.program().tenure().includes(item.tuple().stamp())) {
-      notary.add(item.asAnswerOf(answer.output()));
+      notary.add(item);
     }
   }
 
