@@ -1,5 +1,7 @@
 package dev.tallymark.cli.connect;
 
+import java.time.Duration;
+import dev.tallymark.cli.cluster.Shell;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -148,9 +150,10 @@ assertThat(site.broker.read("rejects")).hasSize(2);
 
   @Test
 void theUrlOfAnotherDepotIsRefused() throws Exception {
+Path token = Files.writeString(temp.resolve("token"), "token");
 HttpServer other = fakeNode("manual", new ArrayList<>());
 try {
-assertThat(site.start("kafka-source --depot d001 --topic any=scan --closes clock --url " + urlOf(other)).lastWords()).contains("a node of d001");
+assertThat(site.start("kafka-source --depot d001 --topic any=scan --closes clock --url " + urlOf(other) + " --token-file " + token).lastWords()).contains("a node of d001");
 } finally { other.stop(0); }
 }
 
