@@ -2,6 +2,7 @@ package dev.tallymark.engine;
 
 import dev.tallymark.engine.store.Words;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 
 /**
  * Where an engine's large state lies. It asks for one page at a time, and does not care whether the
@@ -29,6 +30,14 @@ public interface Pages {
    * fastest.
    */
   MemorySegment take();
+
+  /**
+   * The same, for a page that may be moved between two runs. {@code moved} is then given a copy,
+   * which takes its place.
+   */
+  default MemorySegment take(Consumer<MemorySegment> moved) {
+    return take();
+  }
 
   /** The engine has done with a page. One that is dropped gives nothing back. */
   void give(MemorySegment page);

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
@@ -17,6 +18,7 @@ import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.arrange.InputOwner;
 import dev.tallymark.tally.exchange.StageCuts;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
@@ -51,6 +53,7 @@ final class Evaluation implements InputOwner {
   private final Keeper keeper;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
+  private final PackedAnswers packedAnswers;
   private long backlog;
   private long ballast;
   private long weighAt;
@@ -79,6 +82,7 @@ final class Evaluation implements InputOwner {
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
+    packedAnswers = new PackedAnswers(leash.pages());
     boolean restoring = saved.hasNext();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -99,6 +103,7 @@ final class Evaluation implements InputOwner {
     }
     if (restoring) {
       leash.restored(ownBytes());
+      leash.waitsWith(pendingCandidates());
     }
   }
 
@@ -153,6 +158,11 @@ final class Evaluation implements InputOwner {
   }
 
   @Override
+  public Pages pages() {
+    return leash.pages();
+  }
+
+  @Override
   public boolean isAtRest() {
     return keeper.isAtRest(planned.id());
   }
@@ -174,6 +184,16 @@ final class Evaluation implements InputOwner {
   @Override
   public void stop(String reason) {
     leash.stop(reason);
+  }
+
+  void restorePackedAnswers(DataInputStream in) throws IOException {
+    // As much as its input explained before. Otherwise their pages could not go to disk.
+    packedAnswers.restore(in, bytes -> leash.earn(bytes / BYTES_A_TUPLE));
+    weigh();
+  }
+
+  PackedAnswers packedAnswers() {
+    return packedAnswers;
   }
 
   Cut limitTicks(int stage, Cut cut) {
@@ -218,6 +238,7 @@ final class Evaluation implements InputOwner {
       weighAt = leash.work() + WORK_A_WEIGHING;
     }
     if (done) {
+      leash.waitsWith(pendingCandidates());
       leash.rest();
       workAtRest = leash.work();
       backlog = 0;
@@ -249,8 +270,17 @@ final class Evaluation implements InputOwner {
     return received;
   }
 
+  private long pendingCandidates() {
+    long pending = 0;
+    for (TallyStage stage : stages.values()) {
+      pending += stage.engine().pendingCandidates();
+    }
+    return pending;
+  }
+
   private long ownBytes() {
-    return stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
+    return packedAnswers.bytes()
+        + stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }
 
   /** The tuples taken since it was last at rest. */
@@ -302,7 +332,7 @@ final class Evaluation implements InputOwner {
     return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
   }
 
-  private void weigh() {
+  void weigh() {
     long queued = 0;
     for (TallyStage stage : stages.values()) {
       queued += stage.engine().queuedBytes();
@@ -313,6 +343,7 @@ final class Evaluation implements InputOwner {
   }
 
   private long unpagedBytes() {
-    return stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
+    return packedAnswers.unpagedBytes()
+        + stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
   }
 }
