@@ -86,10 +86,16 @@ final class Offer {
                 line ->
                     fates[batch.get(line.intValue())] = new Fate.Rejected("Its time is closed."));
         batches.push(batch);
-} else if (!problem.path("far_ahead").isEmpty()) {
-problem.get("far_ahead").forEach(line -> fates[batch.get(line.intValue())] = new Fate.Rejected("Its time is too far ahead."));
-batches.push(batch);
-} else { throw e;
+      } else if (!problem.path("far_ahead").isEmpty()) {
+        problem
+            .get("far_ahead")
+            .forEach(
+                line ->
+                    fates[batch.get(line.intValue())] =
+                        new Fate.Rejected("Its time is too far ahead."));
+        batches.push(batch);
+      } else {
+        throw e;
       }
     }
   }

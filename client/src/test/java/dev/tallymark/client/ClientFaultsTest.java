@@ -128,13 +128,21 @@ class ClientFaultsTest {
   }
 
   @Test
-void aFactFromTheFarFutureDoesNotKeepTheOthersOut() throws Exception {
-URI node = nodes.start(request -> request.body().contains("2099") ? new Reply(400, "{'far_ahead': [1]}") : Reply.ok("{}"));
-assertThat(new DepotClient(List.of(node), "token", PATIENT).offer("scan", List.of("now", "2099"), DepotClient.Late.KEEP))
-.hasExactlyElementsOfTypes(DepotClient.Fate.Stored.class, DepotClient.Fate.Rejected.class);
-}
+  void aFactFromTheFarFutureDoesNotKeepTheOthersOut() throws Exception {
+    URI node =
+        nodes.start(
+            request ->
+                request.body().contains("2099")
+                    ? new Reply(400, "{'far_ahead': [1]}")
+                    : Reply.ok("{}"));
+    assertThat(
+            new DepotClient(List.of(node), "token", PATIENT)
+                .offer("scan", List.of("now", "2099"), DepotClient.Late.KEEP))
+        .hasExactlyElementsOfTypes(DepotClient.Fate.Stored.class, DepotClient.Fate.Rejected.class);
+  }
 
-@Test void halfACharacterIsNeverSent() throws Exception {
+  @Test
+  void halfACharacterIsNeverSent() throws Exception {
     var bodies = new CopyOnWriteArrayList<String>();
     URI node =
         nodes.start(

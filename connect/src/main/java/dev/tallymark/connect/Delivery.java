@@ -1,6 +1,5 @@
 package dev.tallymark.connect;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.client.DepotClient;
@@ -8,6 +7,7 @@ import dev.tallymark.client.Refused;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,11 +29,11 @@ final class Delivery {
 
   private static final Duration MAX_AHEAD = Duration.ofDays(1);
 
-private final DepotClient depot;
+  private final DepotClient depot;
   private final DepotClient.Late policy;
   private final Optional<Outlet> rejects;
   private long latestMark = Long.MIN_VALUE;
-private long stored;
+  private long stored;
   private long late;
   private long rejected;
 
@@ -89,17 +89,21 @@ private long stored;
     return insist(depot::clock).required("now").longValue();
   }
 
-  /** Whether a mark is further ahead than the depot would close, so that its producer's clock is wrong. */
-boolean isFarAhead(long mark) throws InterruptedException {
-if (mark > latestMark && mark != Long.MAX_VALUE) {
-boolean followsTimeOfDay = insist(depot::schema).path("fleet_clock").asString("").equals("wall");
-latestMark = followsTimeOfDay ? depotTime() + MAX_AHEAD.toMillis() : Long.MAX_VALUE;
-return mark > latestMark;
-}
-return false;
-}
+  /**
+   * Whether a mark is further ahead than the depot would close, so that its producer's clock is
+   * wrong.
+   */
+  boolean isFarAhead(long mark) throws InterruptedException {
+    if (mark > latestMark && mark != Long.MAX_VALUE) {
+      boolean followsTimeOfDay =
+          insist(depot::schema).path("fleet_clock").asString("").equals("wall");
+      latestMark = followsTimeOfDay ? depotTime() + MAX_AHEAD.toMillis() : Long.MAX_VALUE;
+      return mark > latestMark;
+    }
+    return false;
+  }
 
-void close(long through, List<String> streams) throws InterruptedException {
+  void close(long through, List<String> streams) throws InterruptedException {
     var _ =
         insist(
             () -> {

@@ -181,14 +181,15 @@ final class KafkaSource {
     delivery.deliver(stream, facts);
   }
 
-  private void mark(ConsumerRecord<byte[], byte[]> record, OptionalLong time) throws InterruptedException {
+  private void mark(ConsumerRecord<byte[], byte[]> record, OptionalLong time)
+      throws InterruptedException {
     if (time.isEmpty() || (record.value() != null && record.value().length > 0)) {
       delivery.reject(
           record, "A mark has no value, and its header is a time in decimal milliseconds.");
-} else if (delivery.isFarAhead(time.getAsLong())) {
-// Taken, it would let closes overtake this partition until that time.
-delivery.reject(record, "The mark is over a day ahead of the depot's time.");
-} else {
+    } else if (delivery.isFarAhead(time.getAsLong())) {
+      // Taken, it would let closes overtake this partition until that time.
+      delivery.reject(record, "The mark is over a day ahead of the depot's time.");
+    } else {
       partitions.mark(new TopicPartition(record.topic(), record.partition()), time.getAsLong());
     }
   }

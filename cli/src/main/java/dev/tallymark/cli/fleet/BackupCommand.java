@@ -1,6 +1,5 @@
 package dev.tallymark.cli.fleet;
 
-import java.time.Instant;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -27,6 +26,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -67,8 +67,8 @@ public final class BackupCommand extends FleetCommand {
     Path claimed = data.resolve("backup-under-way");
     try (var _ = Folders.lock(dir.run(name + ".backup.lock"))) {
       // The site may have gone on without a node that is stopped.
-boolean running = new Presence(dir, name).isRunning();
-long taken = running ? System.currentTimeMillis() : lastWritten(Backup.storeIn(data));
+      boolean running = new Presence(dir, name).isRunning();
+      long taken = running ? System.currentTimeMillis() : lastWritten(Backup.storeIn(data));
       Folders.delete(claimed);
       try {
         snapshot(dir, node, data, claimed);
@@ -77,9 +77,11 @@ long taken = running ? System.currentTimeMillis() : lastWritten(Backup.storeIn(d
         Folders.delete(claimed);
       }
       Backup.finish(to, config, node, taken);
-if (!running) {
-System.err.printf("warning: %s is stopped. The backup lacks whatever the others took after it last wrote, at %s.%n", name, Instant.ofEpochMilli(taken));
-}
+      if (!running) {
+        System.err.printf(
+            "warning: %s is stopped. The backup lacks whatever the others took after it last wrote, at %s.%n",
+            name, Instant.ofEpochMilli(taken));
+      }
     } catch (Disk.Failure | Store.Foreign failure) {
       throw new BadConfig(
           "There is no backup, since the store could not be read: " + failure.getMessage());
@@ -88,14 +90,16 @@ System.err.printf("warning: %s is stopped. The backup lacks whatever the others 
   }
 
   private static long lastWritten(Path store) throws IOException {
-long last = 0;
-for (Path file : Folders.list(store)) {
-if (Files.size(file) > 0) { last = Math.max(last, Files.getLastModifiedTime(file).toMillis()); }
-}
-return last;
-}
+    long last = 0;
+    for (Path file : Folders.list(store)) {
+      if (Files.size(file) > 0) {
+        last = Math.max(last, Files.getLastModifiedTime(file).toMillis());
+      }
+    }
+    return last;
+  }
 
-private void snapshot(FleetDir dir, Endpoint node, Path data, Path claimed)
+  private void snapshot(FleetDir dir, Endpoint node, Path data, Path claimed)
       throws IOException, InterruptedException {
     if (new Presence(dir, name).isRunning()) {
       askForSnapshot(dir, node);

@@ -60,9 +60,12 @@ final class FactSender {
               rows.get(problem.get("line").asInt()).place() + ": this line" + what);
         }
         if (!problem.path("far_ahead").isEmpty()) {
-throw new Failure(Exit.NO, rows.get(problem.at("/far_ahead/0").asInt()).place() + ": this line's time is too far ahead of its depot's.");
-}
-if (problem.path("late").isEmpty()) {
+          throw new Failure(
+              Exit.NO,
+              rows.get(problem.at("/far_ahead/0").asInt()).place()
+                  + ": this line's time is too far ahead of its depot's.");
+        }
+        if (problem.path("late").isEmpty()) {
           throw e;
         }
         rows =

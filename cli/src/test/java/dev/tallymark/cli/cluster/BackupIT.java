@@ -1,12 +1,12 @@
 package dev.tallymark.cli.cluster;
 
-import dev.tallymark.server.Json;
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static dev.tallymark.cli.cluster.Shell.succeed;
 import static dev.tallymark.cli.cluster.Shell.tallymark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -92,8 +92,10 @@ class BackupIT {
 
       succeed(tallymark("down", "--dir", cluster.dir()));
       long stopped = System.currentTimeMillis();
-succeed(tallymark("backup", "--dir", cluster.dir(), "t0", "--to", backup));
-assertThat(Json.MAPPER.readTree(backup.resolve("backup.json")).get("taken").asLong()).as("the time that the backup is of").isLessThanOrEqualTo(stopped);
+      succeed(tallymark("backup", "--dir", cluster.dir(), "t0", "--to", backup));
+      assertThat(Json.MAPPER.readTree(backup.resolve("backup.json")).get("taken").asLong())
+          .as("the time that the backup is of")
+          .isLessThanOrEqualTo(stopped);
       destroy(tally);
       destroy(cluster.node("t1"));
       succeed(tallymark("restore", "--dir", cluster.dir(), "t1", "--from", backup));

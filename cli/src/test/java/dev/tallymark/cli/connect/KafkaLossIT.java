@@ -1,12 +1,11 @@
 package dev.tallymark.cli.connect;
 
-import java.time.Duration;
-import dev.tallymark.cli.cluster.Shell;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,19 +93,22 @@ class KafkaLossIT {
   }
 
   @Test
-void aMarkOrAFactFromTheFarFutureIsSetAside() throws Exception {
-site.topic("future", 1);
-site.topic("rejects", 1);
-long nextYear = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
-send("future", "too soon", nextYear);
-site.producer.send(Site.mark("future", 0, nextYear)).get();
-try (Connector source = site.start("kafka-source --depot d000 --topic future=scan --closes marks --group future --rejects rejects")) {
-Site.eventually(source, "the commit", () -> site.broker.committed("future") == 2);
-}
-assertThat(site.broker.read("rejects")).hasSize(2);
-}
+  void aMarkOrAFactFromTheFarFutureIsSetAside() throws Exception {
+    site.topic("future", 1);
+    site.topic("rejects", 1);
+    long nextYear = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+    send("future", "too soon", nextYear);
+    site.producer.send(Site.mark("future", 0, nextYear)).get();
+    try (Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic future=scan --closes marks --group future --rejects rejects")) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("future") == 2);
+    }
+    assertThat(site.broker.read("rejects")).hasSize(2);
+  }
 
-@Test void aListedDepotIsNotHandedToTheClock() throws Exception {
+  @Test
+  void aListedDepotIsNotHandedToTheClock() throws Exception {
     site.cluster
         .node("d000-a")
         .as(site.cluster.adminToken())
@@ -149,29 +152,38 @@ assertThat(site.broker.read("rejects")).hasSize(2);
   }
 
   @Test
-void theUrlOfAnotherDepotIsRefused() throws Exception {
-Path token = Files.writeString(temp.resolve("token"), "token");
-HttpServer other = fakeNode("manual", new ArrayList<>());
-try {
-assertThat(site.start("kafka-source --depot d001 --topic any=scan --closes clock --url " + urlOf(other) + " --token-file " + token).lastWords()).contains("a node of d001");
-} finally { other.stop(0); }
-}
+  void theUrlOfAnotherDepotIsRefused() throws Exception {
+    Path token = Files.writeString(temp.resolve("token"), "token");
+    HttpServer other = fakeNode("manual", new ArrayList<>());
+    try {
+      assertThat(
+              site.start(
+                      "kafka-source --depot d001 --topic any=scan --closes clock --url "
+                          + urlOf(other)
+                          + " --token-file "
+                          + token)
+                  .lastWords())
+          .contains("a node of d001");
+    } finally {
+      other.stop(0);
+    }
+  }
 
-@Test
-void aRestartAloneDoesNotAcceptTheLossOfATopic() throws Exception {
-site.topic("again", 1);
-send("again", "first", 1_000);
-String line = "kafka-source --depot d000 --topic again=scan --closes marks --group again";
-Connector source = site.start(line);
-Site.eventually(source, "the commit", () -> site.broker.committed("again") == 1);
-site.broker.admin.deleteTopics(List.of("again")).all().get();
-Shell.eventually("the offsets to go with the topic", () -> site.broker.committed("again") == 0);
-site.topic("again", 1);
-assertThat(source.lastWords()).contains("made again");
-assertThat(site.start(line).lastWords()).contains("made again");
-}
+  @Test
+  void aRestartAloneDoesNotAcceptTheLossOfATopic() throws Exception {
+    site.topic("again", 1);
+    send("again", "first", 1_000);
+    String line = "kafka-source --depot d000 --topic again=scan --closes marks --group again";
+    Connector source = site.start(line);
+    Site.eventually(source, "the commit", () -> site.broker.committed("again") == 1);
+    site.broker.admin.deleteTopics(List.of("again")).all().get();
+    Shell.eventually("the offsets to go with the topic", () -> site.broker.committed("again") == 0);
+    site.topic("again", 1);
+    assertThat(source.lastWords()).contains("made again");
+    assertThat(site.start(line).lastWords()).contains("made again");
+  }
 
-private void send(String topic, String parcel, long at) throws Exception {
+  private void send(String topic, String parcel, long at) throws Exception {
     site.producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
   }
 

@@ -50,8 +50,10 @@ record ClockCalls(
             ? genesis.closeAllowanceMillis()
             : new Session<>(exchange, supervisor).ask(it -> knownAllowance(genesis, it.role()));
     Fleet fleet = supervisor.catalog().fleet().orElse(genesis.fleet());
-boolean wall = ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
-return SchemaJson.of(genesis, allowance).put("depot", depot).put("fleet_clock", wall ? "wall" : "manual");
+    boolean wall = ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
+    return SchemaJson.of(genesis, allowance)
+        .put("depot", depot)
+        .put("fleet_clock", wall ? "wall" : "manual");
   }
 
   /** Gives the schema with the clock of most depots, as far as this tally node knows. */
