@@ -6,6 +6,7 @@ import static dev.tallymark.cli.cluster.Shell.succeed;
 import static dev.tallymark.cli.cluster.Shell.tallymark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -90,7 +91,11 @@ class BackupIT {
               "backup", "--dir", cluster.dir(), "t0", "--to", temp.resolve("while it serves")));
 
       succeed(tallymark("down", "--dir", cluster.dir()));
+      long stopped = System.currentTimeMillis();
       succeed(tallymark("backup", "--dir", cluster.dir(), "t0", "--to", backup));
+      assertThat(Json.MAPPER.readTree(backup.resolve("backup.json")).get("taken").asLong())
+          .as("the time that the backup is of")
+          .isLessThanOrEqualTo(stopped);
       destroy(tally);
       destroy(cluster.node("t1"));
       succeed(tallymark("restore", "--dir", cluster.dir(), "t1", "--from", backup));
