@@ -1,14 +1,14 @@
 package dev.tallymark.simulator;
-import dev.tallymark.node.fleet.Change;
-import java.util.OptionalLong;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,7 +101,9 @@ class NeedlessSuspensionTest {
     List.of("t0", "t1").forEach(node -> restart(fleet, node));
     fleet.world.run(90_000);
 
-    assertThat(fleet.tally("t0").node().isWhole()).as("the twins still each lack a program").isTrue();
+    assertThat(fleet.tally("t0").node().isWhole())
+        .as("the twins still each lack a program")
+        .isTrue();
   }
 
   @Test
