@@ -16,6 +16,7 @@ We did not just start the new version earlier. That is simpler, but gives rows f
 
 - Such a run evaluates about three times the rules until the last old window ends. Then the depots send nothing more for them, unless the waits come from a table and so have no known end.
 - It reads the old version's look-back too, and the replacement gets 422 if that has expired. Its `progress` also waits for the streams of the old rules.
+- To `restore` a version gets 422 if the rules before it may be waiting, and use a part of the schema that it does not see. Its source can be put as a replacement instead.
 - A run's start point in the catalog may now hold the sources of its predecessors, which an earlier build cannot read.
 
 **Limits.** A run takes over from its latest eight unlike predecessors, and from three whose waits have no known end. A row that the old rules derive only from a candidate after `T` is not handed over. Nor is a row with no time that the new rules derive only from facts before the old ones' look-back.

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
@@ -98,6 +100,16 @@ public final class Compiler {
           .then(old -> Analyzer.analyze(ScopedProgram.of(old, itsScope)))
           .value()
           .ifPresent(old -> handover.add(one, old));
+    }
+    if (handover.lacksSchema()) {
+      return Result.refused(
+          List.of(
+              Diagnostic.error(
+                  "older-schema",
+                  "the rules before it may still be waiting on rows, and they read a part of the"
+                      + " schema that it does not see. Put its source as a replacement, under the newest schema",
+                  Span.NOWHERE,
+                  "")));
     }
     var narrowed =
         new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));

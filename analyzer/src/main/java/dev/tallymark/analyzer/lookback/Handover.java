@@ -2,6 +2,8 @@ package dev.tallymark.analyzer.lookback;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.need.Needs;
@@ -42,10 +44,12 @@ public final class Handover {
   private final Analysis own;
   private final StartPoint startPoint;
   private final ExactStamps stamps;
+  private final StampTests tests = new StampTests("handover");
   private final Map<String, Relation> relations;
   private final List<Rule> rules = new ArrayList<>();
   private final Map<String, String> ownNames = new LinkedHashMap<>();
   private final List<Predecessor> needed = new ArrayList<>();
+  private boolean lacksSchema;
   private int withoutBound;
   private int padding;
 
@@ -79,16 +83,21 @@ public final class Handover {
         || (last == Time.FOR_EVER && ++withoutBound > MAX_WITHOUT_BOUND)) {
       return;
     }
+    List<Rule> used = ScopedProgram.withUsedRules(old.program(), old.program().relations(), old.program().rules()).rules();
+    if (!used.stream().allMatch(rule -> fitsTheSchema(rule, old.program()))) {
+      lacksSchema = true;
+      return;
+    }
     String prefix = "before " + (needed.size() + 1) + "/";
     needed.add(predecessor);
-    addOldRules(old, prefix, last);
+    addOldRules(old, used, prefix, last);
     for (Rule rule : bounded(old, outputs, Time.NEVER, until, prefix + "open/")) {
       rules.add(adopted(rule, old, prefix, last));
     }
     // A row that does not tell its time could otherwise be sought in all of history.
     long first = outputs.stream().allMatch(stamps::isExact) ? Time.NEVER : firstRead(old, until);
     for (Rule rule : bounded(own, outputs, first, until, prefix + "early/")) {
-      rules.add(ScopedProgram.renamed(rule, ownNames));
+      rules.add(ScopedProgram.renamed(finalByTheStart(rule), ownNames));
     }
     for (String output : outputs) {
       Rule open = ScopedProgram.copy(own.program().relation(output), prefix + "open/" + output);
@@ -102,6 +111,14 @@ public final class Handover {
   /** Those that {@link #program} takes over from. */
   public List<Predecessor> needed() {
     return List.copyOf(needed);
+  }
+
+  /**
+   * Whether a predecessor uses a part of the schema that this version does not see. That can happen
+   * when an old version is restored.
+   */
+  public boolean lacksSchema() {
+    return lacksSchema;
   }
 
   public Program program() {
@@ -124,6 +141,53 @@ public final class Handover {
     return LookBackAnalysis.of(analysis.program(), analysis.needs(), time)
         .map(needed -> needed.inputAtoms().values().stream().reduce(time, Math::min))
         .orElse(Time.NEVER);
+  }
+
+  /** The version gives the other rows by itself, and sooner. */
+  private Rule finalByTheStart(Rule rule) {
+    var body = new ArrayList<>(rule.body());
+    for (Analysis.Verdict verdict : own.points()) {
+      if (verdict instanceof Analysis.Waits waits && rule.body().contains(waits.point())) {
+        waits.need().forEach(wait -> body.add(tests.noLater(wait, waits.point().outer(), startPoint.start())));
+      }
+    }
+    return new Rule(rule.head(), List.copyOf(body), rule.span());
+  }
+
+  private boolean isKnown(Relation input) {
+    return input.kind() instanceof Relation.Tick
+        || own.program().schema().find(RunScope.relationOf(input.name())).isPresent();
+  }
+
+  /** Whether the rule means the same without the inputs and columns that this version lacks. */
+  private boolean fitsTheSchema(Rule rule, Program of) {
+    var unseen = new ArrayList<Term>();
+    var read = new HashSet<Term>(Variables.of(rule.head()));
+    for (Literal.Atom atom : Literals.atoms(rule.body())) {
+      Relation relation = of.relation(atom.relation());
+      int columns = relation.columns().size();
+      if (!(relation.kind() instanceof Relation.Derived)) {
+        if (!isKnown(relation)) {
+          return false;
+        }
+        columns = Math.min(columns, asSeen(relation).columns().size());
+      }
+      read.addAll(atom.arguments().subList(0, columns));
+      unseen.addAll(atom.arguments().subList(columns, atom.arguments().size()));
+    }
+    var bodies = new ArrayList<>(rule.body());
+    for (Literal.Point point : Literals.points(rule.body())) {
+      bodies.addAll(point.body());
+      read.addAll(Points.read(point));
+      read.addAll(Points.counted(point));
+    }
+    bodies.removeIf(Literal.Atom.class::isInstance);
+    read.addAll(Variables.of(bodies));
+    return unseen.stream().allMatch(term -> term instanceof Variable && read.add(term));
+  }
+
+  private Relation asSeen(Relation input) {
+    return own.program().schema().find(RunScope.relationOf(input.name())).orElse(input);
   }
 
   private static List<String> textOf(Analysis analysis) {
@@ -209,19 +273,18 @@ public final class Handover {
         : List.of(ImpliedBounds.atLeast(clock, first), atMost);
   }
 
-  private void addOldRules(Analysis old, String prefix, long last) {
+  private void addOldRules(Analysis old, List<Rule> used, String prefix, long last) {
     for (Relation relation : old.program().relations().values()) {
       String name = relation.name();
       if (relation.kind() instanceof Relation.Derived) {
         declare(prefix + name, relation);
-      } else {
-        // The schema may have given it more columns since.
-        List<Column> columns =
-            own.program().schema().find(RunScope.relationOf(name)).orElse(relation).columns();
+      } else if (isKnown(relation)) {
+        // The two versions may see different numbers of its columns.
+        List<Column> columns = asSeen(relation).columns();
         relations.putIfAbsent(name, new Relation(name, columns, relation.kind(), relation.span()));
       }
     }
-    old.program().rules().forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
+    used.forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
   }
 
   private Rule adopted(Rule rule, Analysis old, String prefix, long last) {
@@ -254,8 +317,8 @@ public final class Handover {
         && relation.kind() instanceof Relation.Derived) {
       return named(atom, prefix + atom.relation());
     }
-    var arguments = new ArrayList<>(atom.arguments());
     List<Column> columns = requireNonNull(relations.get(atom.relation())).columns();
+    var arguments = new ArrayList<>(atom.arguments().stream().limit(columns.size()).toList());
     for (Column added : columns.subList(arguments.size(), columns.size())) {
       arguments.add(new Variable("added column " + padding++, added.type()));
     }

@@ -51,11 +51,11 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
   }
 
-  /** For a version that may have predecessors, under earlier revisions of the schema. */
+  /** For a version that may have predecessors, under other revisions of the schema. */
   public static Result<CompiledProgram> compile(
-      Genesis genesis, Layout.Fleet layout, Source source, StartPoint startPoint) {
+      Genesis genesis, int revision, Layout.Fleet layout, Source source, StartPoint startPoint) {
     return Compiler.compile(
-            genesis.schema(), source, layout, startPoint, old -> genesis.atRevision(old).schema())
+            genesis.atRevision(revision).schema(), source, layout, startPoint, old -> genesis.atRevision(old).schema())
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
   }
 

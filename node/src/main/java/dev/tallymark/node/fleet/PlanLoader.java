@@ -27,12 +27,14 @@ final class PlanLoader {
   private static final Logger LOG = LoggerFactory.getLogger(PlanLoader.class);
 
   private final Deployment program;
+  private final Genesis allRevisions;
   private final Genesis genesis;
   private final Source source;
   private final Layout.Fleet layout;
 
   PlanLoader(Deployment program, Genesis genesis) {
     this.program = program;
+    allRevisions = genesis;
     this.genesis = genesis.atRevision(program.schemaRevision());
     source = new Source(program.name(), program.source());
     layout = new Layout.Fleet(genesis.fleet().shards().size(), program.options().localWork());
@@ -70,7 +72,7 @@ final class PlanLoader {
       // A start makes a program costlier to plan than the draft that was accepted.
       long steps = (startPoint.equals(StartPoint.BEGINNING) ? 1 : 3) * CompileBudget.STEPS;
       return new CompileBudget(steps * (1 + startPoint.scope().predecessors().size()), () -> {})
-          .limit(source, () -> CompiledProgram.compile(genesis, layout, source, startPoint));
+          .limit(source, () -> CompiledProgram.compile(allRevisions, program.schemaRevision(), layout, source, startPoint));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());

@@ -248,7 +248,7 @@ final class RunPlanner {
             STEPS * (1 + scope.predecessors().size()),
             () ->
                 CompiledProgram.compile(
-                    genesis.atRevision(version.schemaRevision()), layout, source, startPoint));
+                    genesis, version.schemaRevision(), layout, source, startPoint));
     boolean ends = period.tenure().until() != Time.FOR_EVER;
     String subject =
         ends
