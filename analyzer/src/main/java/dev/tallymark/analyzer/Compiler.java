@@ -1,7 +1,5 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
@@ -20,10 +18,12 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;

@@ -2,10 +2,10 @@ package dev.tallymark.analyzer.lookback;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Points;
@@ -83,7 +83,9 @@ public final class Handover {
         || (last == Time.FOR_EVER && ++withoutBound > MAX_WITHOUT_BOUND)) {
       return;
     }
-    List<Rule> used = ScopedProgram.withUsedRules(old.program(), old.program().relations(), old.program().rules()).rules();
+    List<Rule> used =
+        ScopedProgram.withUsedRules(old.program(), old.program().relations(), old.program().rules())
+            .rules();
     if (!used.stream().allMatch(rule -> fitsTheSchema(rule, old.program()))) {
       lacksSchema = true;
       return;
@@ -148,7 +150,10 @@ public final class Handover {
     var body = new ArrayList<>(rule.body());
     for (Analysis.Verdict verdict : own.points()) {
       if (verdict instanceof Analysis.Waits waits && rule.body().contains(waits.point())) {
-        waits.need().forEach(wait -> body.add(tests.noLater(wait, waits.point().outer(), startPoint.start())));
+        waits
+            .need()
+            .forEach(
+                wait -> body.add(tests.noLater(wait, waits.point().outer(), startPoint.start())));
       }
     }
     return new Rule(rule.head(), List.copyOf(body), rule.span());

@@ -15,10 +15,13 @@ import org.junit.jupiter.api.Test;
 
 /** A version and its predecessor may see different revisions of the schema. */
 class HandoverSchemaTest {
-  private static final String SCAN = ".stream scan(parcel: symbol, depot: symbol owner, at: time clock%s)\n";
+  private static final String SCAN =
+      ".stream scan(parcel: symbol, depot: symbol owner, at: time clock%s)\n";
   private static final Schema NARROW = schema(SCAN.formatted(""));
   private static final Schema WIDE =
-      schema(SCAN.formatted(", weight: number = 1") + ".stream damage(depot: symbol owner, at: time clock)");
+      schema(
+          SCAN.formatted(", weight: number = 1")
+              + ".stream damage(depot: symbol owner, at: time clock)");
 
   @Test
   void eitherMayHaveColumnsThatTheOldRulesDoNotUse() {
@@ -29,15 +32,22 @@ class HandoverSchemaTest {
 
   @Test
   void oldRulesThatUseWhatTheVersionCannotSeeAreNotMisread() {
-    for (String more : List.of("scan{parcel: p, weight: 5},", "scan{parcel: p, weight: w}, w > 5,", "damage{at: t},")) {
-      assertThat(compile(WIDE, more, NARROW).diagnostics()).extracting(Diagnostic::code).containsExactly("older-schema");
+    for (String more :
+        List.of(
+            "scan{parcel: p, weight: 5},",
+            "scan{parcel: p, weight: w}, w > 5,",
+            "damage{at: t},")) {
+      assertThat(compile(WIDE, more, NARROW).diagnostics())
+          .extracting(Diagnostic::code)
+          .containsExactly("older-schema");
     }
   }
 
   private static Result<Compiler.Compiled> compile(Schema before, String more, Schema after) {
     var old = new Predecessor(missing(more, 24), 0, RunScope.WHOLE.tables(), 1000);
     var start = new StartPoint(1000, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
-    return Compiler.compile(after, new Source("p", missing("", 12)), new Layout.Fleet(2), start, _ -> before);
+    return Compiler.compile(
+        after, new Source("p", missing("", 12)), new Layout.Fleet(2), start, _ -> before);
   }
 
   private static String missing(String more, int hours) {

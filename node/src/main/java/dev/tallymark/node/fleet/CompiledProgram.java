@@ -55,7 +55,11 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   public static Result<CompiledProgram> compile(
       Genesis genesis, int revision, Layout.Fleet layout, Source source, StartPoint startPoint) {
     return Compiler.compile(
-            genesis.atRevision(revision).schema(), source, layout, startPoint, old -> genesis.atRevision(old).schema())
+            genesis.atRevision(revision).schema(),
+            source,
+            layout,
+            startPoint,
+            old -> genesis.atRevision(old).schema())
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
   }
 

@@ -72,7 +72,11 @@ final class PlanLoader {
       // A start makes a program costlier to plan than the draft that was accepted.
       long steps = (startPoint.equals(StartPoint.BEGINNING) ? 1 : 3) * CompileBudget.STEPS;
       return new CompileBudget(steps * (1 + startPoint.scope().predecessors().size()), () -> {})
-          .limit(source, () -> CompiledProgram.compile(allRevisions, program.schemaRevision(), layout, source, startPoint));
+          .limit(
+              source,
+              () ->
+                  CompiledProgram.compile(
+                      allRevisions, program.schemaRevision(), layout, source, startPoint));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());
