@@ -18,10 +18,12 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +100,16 @@ public final class Compiler {
           .then(old -> Analyzer.analyze(ScopedProgram.of(old, itsScope)))
           .value()
           .ifPresent(old -> handover.add(one, old));
+    }
+    if (handover.lacksSchema()) {
+      return Result.refused(
+          List.of(
+              Diagnostic.error(
+                  "older-schema",
+                  "the rules before it may still be waiting on rows, and they read a part of the"
+                      + " schema that it does not see. Put its source as a replacement, under the newest schema",
+                  Span.NOWHERE,
+                  "")));
     }
     var narrowed =
         new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
