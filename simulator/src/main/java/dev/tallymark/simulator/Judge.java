@@ -1,5 +1,9 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
@@ -29,6 +33,8 @@ final class Judge {
 
   private record Overtaken(Row row, long progress, long expiredThrough) {}
 
+  private static final long SETTLING_MILLIS = 5_000;
+
   private final Cluster cluster;
 
   private final Deployment program;
@@ -48,6 +54,9 @@ final class Judge {
 
   /** A later close makes new ticks, even for a depot that had closed for ever. */
   private long idleHorizon;
+
+  /** An event time that had come by then, whatever the depots had closed. */
+  private long idleTimeOfDay;
 
   private long maySuspendFrom = Long.MAX_VALUE;
   private long suspensions;
@@ -148,6 +157,10 @@ final class Judge {
   void expectNoMoreFrom(long step) {
     idleSince = OptionalLong.of(step);
     idleHorizon = models.of(1).horizon();
+    idleTimeOfDay =
+        ClosingClock.allowanceOf(cluster.newestFleet(), cluster.genesis()).isPresent()
+            ? cluster.world().wallMillis() - SETTLING_MILLIS
+            : -LookBack.LAST_CLOCK;
   }
 
   Row answered(Tally.Answer answer, Tally at) {
@@ -155,7 +168,8 @@ final class Judge {
     answers.putIfAbsent(new Given(row, answer.version()), cluster.world().now());
     if (rows.add(row) && idleSince.isPresent()) {
       Violation.check(
-          !wasDueWhenIdle(row, awaitedBy(answer), answer.version()),
+          !wasDueWhenIdle(row, answer.need(), answer.version())
+              || (answer.stamp() == Time.NEVER && !hadBegunWhenIdle(answer.version())),
           "an answer waits for its need and nothing else",
           row,
           answer.need(),
@@ -216,15 +230,24 @@ final class Judge {
     return ticksWereThere && seals.wasMet(need, idleSince.orElseThrow());
   }
 
-  /** An answer from tables alone waits until its version is in force, which the closes show. */
-  private Need awaitedBy(Tally.Answer answer) {
-    long begins = models.beginningOf(answer.version());
-    if (answer.stamp() != Time.NEVER || begins == Time.NEVER) {
-      return answer.need();
-    }
-    return Need.of(
-        IntStream.range(0, cluster.genesis().schema().streams().size())
-            .mapToObj(stream -> new Need.Part(stream, begins, Depots.ALL))
-            .toList());
+  /** An answer from tables alone waits until progress or the time of day reaches its version. */
+  private boolean hadBegunWhenIdle(int version) {
+    long begins = models.beginningOf(version);
+    return begins <= idleTimeOfDay
+        || models.plansLeadingTo(version).stream().allMatch(plan -> hadReached(plan, begins));
+  }
+
+  private boolean hadReached(Plan plan, long time) {
+    Schema schema = cluster.genesis().schema();
+    List<Need.Part> closes =
+        IntStream.range(0, schema.streams().size())
+            .filter(
+                stream ->
+                    plan.streams().isEmpty()
+                        || plan.streams().contains(schema.streams().get(stream).name()))
+            .mapToObj(stream -> new Need.Part(stream, time, Depots.ALL))
+            .toList();
+    return (!plan.ticks() || time <= idleHorizon)
+        && seals.wasMet(Need.of(closes), idleSince.orElseThrow());
   }
 }

@@ -154,7 +154,7 @@ final class ProgramModel {
     return engine.run(Long.MAX_VALUE) ? rows : Set.of();
   }
 
-  private Plan planInOneProcess() {
+  Plan planInOneProcess() {
     if (inOneProcess == null) {
       var source = new Source("program", version.source());
       inOneProcess =

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -75,6 +76,16 @@ final class VersionModels {
   long beginningOf(int number) {
     Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
     return Math.max(version(number).from(), last.requestedStart().start());
+  }
+
+  /** The plans of the versions whose closes take the program's progress to where that one begins. */
+  List<Plan> plansLeadingTo(int number) {
+    long begins = beginningOf(number);
+    boolean isFirst = begins == beginningOf(history().getFirst().number());
+    return history().stream()
+        .filter(one -> one.number() < number || (isFirst && one.number() == number))
+        .map(one -> of(one.number()).planInOneProcess())
+        .toList();
   }
 
   boolean isInModel(Row row, int number) {

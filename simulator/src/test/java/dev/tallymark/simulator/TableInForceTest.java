@@ -114,6 +114,16 @@ class TableInForceTest {
     assertThat(admin.putRegion("north")).isEqualTo(done(700));
   }
 
+  /** Played traffic may run ahead of the time of day. */
+  @Test
+  void aDepotThatHasLeftDoesNotOpenThePastOfTheOthers() {
+    long closed = fleet.world.wallMillis() + 100 * ScriptedFleet.HOUR;
+    fleet.close(closed, "d000");
+    fleet.close(Time.FOR_EVER, "d001");
+
+    assertThat(admin.putRegion("north")).isEqualTo(done(closed));
+  }
+
   @Test
   void aDepotThatHasClosedAheadDoesNotPutATableOff() {
     fleet.close(500, "d000");

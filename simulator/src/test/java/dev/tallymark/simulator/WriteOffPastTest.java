@@ -6,6 +6,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.WrittenOffSites;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -58,15 +59,15 @@ class WriteOffPastTest {
     fleet.tally("t2").crash();
 
     writeOff();
-    assertThat(admin.progressAt("t0", program)).isEqualTo(3 * HOUR);
+    assertThat(admin.progressAt("t0", program)).isEqualTo(1_000);
     fleet.tally("t2").start();
     fleet.world.run(20_000);
 
+    TALLIES.forEach(node -> assertThat(admin.progressAt(node, program)).isEqualTo(3 * HOUR));
     TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("A v1"));
   }
 
   @Test
-  @KnownBug("one count for each hour")
   void aCountThatOnlyASilentNodeHadDeliveredIsTheOnlyOneToo() {
     Deployment program = admin.deploy("scans", COUNT);
     loseWhatOnlyT2Has(
@@ -81,7 +82,40 @@ class WriteOffPastTest {
     fleet.tally("t2").start();
     fleet.world.run(20_000);
 
-    assertThat(admin.rowsAt("t2", program)).as("one count for each hour").containsExactly("2 v1");
+    TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1"));
+  }
+
+  @Test
+  void aSilentNodeThatIsRemovedIsNotWaitedFor() {
+    Deployment program = admin.deploy("scans", COUNT);
+    fleet.catalog.apply(new Change.AddTally("t3"));
+    loseWhatOnlyT2Has(() -> {});
+    writeOff();
+    assertThat(admin.progressAt("t0", program)).isEqualTo(1_000);
+    var silent = new ArrayList<String>();
+    fleet.tally("t0").call(node -> node.replacements().findSilentNodes(silent::addAll));
+    fleet.settle();
+    assertThat(silent).containsExactly("t3");
+
+    fleet.catalog.apply(new Change.RemoveTally("t3"));
+    fleet.settle();
+
+    TALLIES.forEach(node -> assertThat(admin.progressAt(node, program)).isEqualTo(3 * HOUR));
+  }
+
+  @Test
+  void aNodeThatLosesItsDiskLaterNeedsOnlyOneOther() {
+    Deployment program = admin.deploy("scans", COUNT);
+    loseWhatOnlyT2Has(() -> {});
+    writeOff();
+    fleet.tally("t2").crash();
+    fleet.wipeAndStart("t1");
+    fleet.world.run(30_000);
+
+    fleet.close(5 * HOUR, "d000");
+    fleet.settle();
+
+    assertThat(admin.progressAt("t1", program)).isEqualTo(5 * HOUR);
   }
 
   @Test

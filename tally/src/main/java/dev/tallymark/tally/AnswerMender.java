@@ -7,8 +7,6 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.LaneShard;
-import dev.tallymark.seal.In;
-import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.copy.Fetch;
@@ -18,9 +16,9 @@ import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Trails;
 import dev.tallymark.tally.exchange.Verdict;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,15 +66,9 @@ final class AnswerMender {
   void receive(String from, Note note) {
     merger.receive(from, note);
     switch (note) {
-      case Note.Ask(long name) -> {
-        var places = new Out();
-        answers.inbox().write(places);
-        places.list(
-            answers.progress().entrySet(),
-            (one, out) -> out.natural(one.getKey()).signed(one.getValue()));
-        new Note.Offer(name, catalog.current().version(), false, places.toBytes())
-            .send(host, from, place);
-      }
+      case Note.Ask(long name) ->
+          new Note.Offer(name, catalog.current().version(), false, AnswerSummary.of(answers))
+              .send(host, from, place);
       case Note.Offer offer -> {
         if (search.heard(from, offer) && fetch == null && isHelpful(offer)) {
           LOG.info("copying answers and evidence from {}", from);
@@ -93,12 +85,9 @@ final class AnswerMender {
   }
 
   private boolean isHelpful(Note.Offer offer) {
-    var in = new In(offer.summary());
-    Trails places = Trails.read(in);
-    var progress = new HashMap<Long, Long>();
-    for (int left = in.index(); left > 0; left--) {
-      progress.put(in.natural(), in.signed());
-    }
+    AnswerSummary summary = AnswerSummary.read(offer.summary());
+    Trails places = summary.places();
+    Map<Long, Long> progress = summary.progress();
     return answers.inbox().isHelpedBy(places)
         || withGaps.stream()
             .anyMatch(one -> progress.getOrDefault(one.origin(), Time.NEVER) >= one.resumedFrom());

@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import java.util.List;
 import dev.tallymark.tally.view.View;
 
 /**
@@ -71,12 +72,27 @@ record WriteOffCall(Supervisor<Tally> supervisor, Bodies bodies, HealthProbe pro
         view -> {
           requireEveryTwin(view);
           if (isSilent(view, change.depot())) {
-            propose(session, change);
+            requireEveryNode(session, change);
           } else if (looks == 0) {
             throw stillServes(change.depot());
           } else {
             session.exchange().after(LOOK_MILLIS, () -> awaitSilence(session, change, looks - 1));
           }
+        });
+  }
+
+  /** Answers wait for every tally node once a write-off has ended, streamed ones too. */
+  private void requireEveryNode(Session<Tally> session, Change.WriteOffSite change) {
+    session.<List<String>>await(
+        (machines, done) -> machines.role().replacements().findSilentNodes(done),
+        silent -> {
+          if (!silent.isEmpty()) {
+            throw new Problem(
+                503,
+                "Nothing was done. No word came from %s, which may have delivered answers that no other tally node has. Start or remove each, and ask again."
+                    .formatted(String.join(" or ", silent)));
+          }
+          propose(session, change);
         });
   }
 

@@ -28,9 +28,7 @@ record VersionStarts(NavigableMap<Integer, Long> starts, Set<Integer> overridden
    * only, and any later one may owe the same row. So it counts as beginning with the last.
    */
   static VersionStarts of(Deployment program) {
-    // A question ends with its caller, and no change waits for it.
-    long start =
-        QuestionName.isQuestion(program.name()) ? Time.NEVER : program.requestedStart().start();
+    long start = waitsForStart(program) ? program.requestedStart().start() : Time.NEVER;
     var starts = new TreeMap<Integer, Long>();
     var overridden = new HashSet<Integer>();
     long until = Time.FOR_EVER;
@@ -43,6 +41,19 @@ record VersionStarts(NavigableMap<Integer, Long> starts, Set<Integer> overridden
       until = Math.min(until, version.from());
     }
     return new VersionStarts(starts, overridden);
+  }
+
+  /**
+   * A question ends with its caller, and no change waits for it. But one that starts in the future
+   * may read a table that is only scheduled.
+   */
+  private static boolean waitsForStart(Deployment program) {
+    return QuestionName.parse(program.name())
+        .map(
+            name ->
+                name.account().equals(QuestionName.ASK)
+                    && !program.startPoint().scope().tables().isEmpty())
+        .orElse(true);
   }
 
   /** It errs on the late side for a version that the catalog has forgotten, or not told of yet. */

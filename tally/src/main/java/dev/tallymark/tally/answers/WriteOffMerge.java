@@ -58,6 +58,10 @@ public final class WriteOffMerge {
     return ofRound <= passedRound;
   }
 
+  public long passedRound() {
+    return passedRound;
+  }
+
   public void pass(long ofRound, List<String> sites) {
     passedRound = ofRound;
     passedSites = sites;

@@ -82,10 +82,7 @@ public final class Ask {
     this.caller = caller;
     this.source = source;
     // It may read a stream or a table that another node has just added.
-    if (!isConfirmed(caller, CONFIRM_TRIES)) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.UNAVAILABLE, "Most of the tally nodes are out of reach. Ask again.");
-    }
+    requireConfirmed(caller);
     analysis =
         caller.compute(
             source,
@@ -114,6 +111,13 @@ public final class Ask {
     covered = plan.plan().covered();
     outputs = plan.plan().compiled().plan().outputs();
     run = run(plan);
+  }
+
+  private static void requireConfirmed(Caller caller) {
+    if (!isConfirmed(caller, CONFIRM_TRIES)) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.UNAVAILABLE, "Most of the tally nodes are out of reach. Ask again.");
+    }
   }
 
   /** An old copy of the catalog could refuse a good question, or give it the wrong tables. */
@@ -155,6 +159,7 @@ public final class Ask {
       return new Question.Batch(answers, batch.state());
     }
     run.close();
+    awaitComingTables();
     requireSameTables();
     long reached = period.until();
     if (reached >= through) {
@@ -164,6 +169,21 @@ public final class Ask {
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
+  }
+
+  /** A table that is not yet fenced after this will find that the depots have closed so far. */
+  private void awaitComingTables() {
+    if (statics.isEmpty()) {
+      return;
+    }
+    requireConfirmed(caller);
+    long until = period.until();
+    if (!caller.<Boolean>await(
+        (node, done) -> node.tally().questions().awaitFences(statics, until, done))) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.UNAVAILABLE,
+          "A static relation that the question reads is getting a new table. Ask again.");
+    }
   }
 
   /** A question that waits for closes can be overtaken by a table that begins before them. */

@@ -3,6 +3,7 @@ package dev.tallymark.tally.question;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -60,6 +62,8 @@ public final class Questions {
   private static final long SWEEP_MILLIS = 1_000;
   private static final long DEAD_MILLIS = 15_000;
   private static final int PROPOSAL_TRIES = 5;
+  private static final long FENCE_LOOK_MILLIS = 50;
+  private static final int FENCE_LOOKS = 200;
 
   private final Host host;
   private final Catalog catalog;
@@ -91,6 +95,28 @@ public final class Questions {
   /** Calls back once, within a few seconds. */
   public void pollDepots(Consumer<DepotLogs> done) {
     depots.ask(done);
+  }
+
+  /**
+   * Calls back once, and says whether the fences are gone behind which one of these relations may
+   * now be getting a table that begins before that time.
+   */
+  void awaitFences(Set<String> relations, long through, Consumer<Boolean> done) {
+    List<AnswerFence> fences =
+        catalog.current().revisions().fences().values().stream()
+            .filter(fence -> relations.contains(fence.relation()) && fence.limit() < through)
+            .toList();
+    awaitGone(fences, FENCE_LOOKS, done);
+  }
+
+  private void awaitGone(List<AnswerFence> fences, int looks, Consumer<Boolean> done) {
+    boolean gone =
+        fences.stream().allMatch(it -> catalog.current().revisions().fenceWith(it.token()).isEmpty());
+    if (gone || looks == 0) {
+      done.accept(gone);
+    } else {
+      host.clock().after(FENCE_LOOK_MILLIS, () -> awaitGone(fences, looks - 1, done));
+    }
   }
 
   /**

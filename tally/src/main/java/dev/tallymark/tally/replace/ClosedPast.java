@@ -7,6 +7,7 @@ import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.DepotLogs;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * How far the depots had come when a table was asked for. Questions, and programs that have been
@@ -23,7 +24,8 @@ record ClosedPast(long closed, long seen) {
    * only if it is not past the time of day, and has not said that it closed ahead.
    */
   static ClosedPast of(DepotLogs logs, Fleet fleet, long wallMillis) {
-    long closed = logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER);
+    long least = logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER);
+    long closed = Math.max(least, closedByAll(logs));
     long seen = closed;
     for (Map.Entry<String, LogEnd> reply : logs.ends().entrySet()) {
       LogEnd end = reply.getValue();
@@ -39,5 +41,19 @@ record ClosedPast(long closed, long seen) {
       }
     }
     return new ClosedPast(Math.min(closed, LookBack.LAST_CLOCK), Math.max(closed, seen));
+  }
+
+  /** A depot that has closed a stream for ever holds no question back, whatever its horizon. */
+  private static long closedByAll(DepotLogs logs) {
+    return IntStream.range(0, logs.closes().streams())
+        .mapToLong(
+            stream ->
+                logs.ends().keySet().stream()
+                    .mapToLong(depot -> logs.closes().through(stream, depot))
+                    .min()
+                    .orElse(Time.NEVER))
+        .filter(through -> through != Time.FOR_EVER)
+        .max()
+        .orElse(Time.NEVER);
   }
 }

@@ -40,7 +40,8 @@ import java.util.stream.LongStream;
  *   <li>The new runs are planned.
  *   <li>An {@link AnswerFence} goes into the catalog, and every tally node is asked again from
  *       behind it. Now no subscriber can pass the time. Half of the sites save the fence too, as
- *       {@link Witnesses} for a node that goes back to an old disk.
+ *       {@link Witnesses} for a node that goes back to an old disk. For a table, the depots are
+ *       asked again too, since questions leave no mark at the tally nodes.
  *   <li>One change of the catalog gives all the programs their runs and lifts the fence. It is
  *       refused if the fence has gone.
  * </ol>
@@ -145,16 +146,18 @@ final class Cutover {
 
   private void pollDepots(Runnable then) {
     boolean isTable = !revision.relation().isEmpty();
-    List<Site> ahead =
-        fleet.sites().values().stream()
-            .filter(site -> site.status().closedAhead().isPresent())
-            .toList();
+    List<Site> ahead = sitesAhead();
     // The progress of a suspended program does not tell how far the fleet has come.
     boolean suspended = programs.stream().anyMatch(it -> context.answers.suspended(it).isPresent());
     if (!isTable && !suspended && ahead.isEmpty()) {
       awaitSites(0, then);
       return;
     }
+    readCloses(ahead, then);
+  }
+
+  private void readCloses(List<Site> ahead, Runnable then) {
+    boolean isTable = !revision.relation().isEmpty();
     context.depots.accept(
         logs -> {
           silentAhead = ahead.stream().filter(one -> logs.silent().contains(one.depot())).toList();
@@ -170,6 +173,12 @@ final class Cutover {
         });
   }
 
+  private List<Site> sitesAhead() {
+    return fleet.sites().values().stream()
+        .filter(site -> site.status().closedAhead().isPresent())
+        .toList();
+  }
+
   private void awaitSites(long version, Runnable then) {
     context.witnesses.awaitSites(
         version,
@@ -183,7 +192,7 @@ final class Cutover {
   }
 
   private void begin(LogPoll.Replies first) {
-    if (revision.at().orElse(Time.FOR_EVER) < past.closed()) {
+    if (isInClosedPast()) {
       finish(new ReplaceOutcome.Closed(past.closed()));
     } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
@@ -197,6 +206,10 @@ final class Cutover {
             plan(replies, at, schedules -> commit(fence, at, schedules));
           });
     }
+  }
+
+  private boolean isInClosedPast() {
+    return revision.at().orElse(Time.FOR_EVER) < past.closed();
   }
 
   /** Goes on only if every node has replied, and none has passed the time. */
@@ -321,16 +334,29 @@ final class Cutover {
         outcome -> {
           Optional<AnswerFence> fence = catalog.current().revisions().fenceWith(mine);
           if (fence.isPresent()) {
-            poll(
-                fence,
-                replies ->
-                    awaitSites(
-                        programs.isEmpty() ? 0 : fence.get().id(),
-                        () -> then.accept(fence.get(), replies)));
+            Runnable confirm = () -> confirm(fence.get(), then);
+            if (revision.relation().isEmpty()) {
+              confirm.run();
+            } else {
+              // A question may have ended since the depots were asked. None ends behind the fence.
+              readCloses(sitesAhead(), confirm);
+            }
           } else if (outcome == Catalog.Outcome.UNKNOWN) {
             finish(new ReplaceOutcome.Unknown());
           } else {
             retry();
+          }
+        });
+  }
+
+  private void confirm(AnswerFence fence, BiConsumer<AnswerFence, LogPoll.Replies> then) {
+    poll(
+        Optional.of(fence),
+        replies -> {
+          if (isInClosedPast()) {
+            finish(new ReplaceOutcome.Closed(past.closed()));
+          } else {
+            awaitSites(programs.isEmpty() ? 0 : fence.id(), () -> then.accept(fence, replies));
           }
         });
   }

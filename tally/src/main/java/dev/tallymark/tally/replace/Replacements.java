@@ -30,6 +30,7 @@ public final class Replacements {
 
   private static final long LOOK_MILLIS = 1_000;
   private static final long POLL_MILLIS = 1_000;
+  private static final long ROLL_CALL_MILLIS = 3_000;
 
   /** For so many looks it waits for nodes that are behind, which would have to copy the answers. */
   private static final int LOOKS_FOR_LAGGARDS = 10;
@@ -73,6 +74,11 @@ public final class Replacements {
   /** Adds a program, with a version for each table that is in force after its start. */
   public void add(Catalog asCaller, Change.AddProgram add, Consumer<Added> done) {
     new Additions(context.genesis(), context.workers()).add(asCaller, add, done);
+  }
+
+  /** Calls back once, with the tally nodes that give no reply. */
+  public void findSilentNodes(Consumer<List<String>> done) {
+    context.poll().askProgress(List.of(), ROLL_CALL_MILLIS, replies -> done.accept(replies.silent()));
   }
 
   /** How far the program has come at this node, or its start. */

@@ -1,0 +1,122 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.Reviser.hits;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** What a restarted tally node waits for (W9) does not keep ordinary changes from being made. */
+class ChangesAfterRestartTest {
+  private static final String TICKS =
+      ".decl beat(at: time) .output beat beat(t) :- tick(1h, t), !{ scan{at: u}, t - 1h < u, u <= t }.";
+
+  private final ScriptedFleet fleet = new ScriptedFleet(3, 3, 2);
+  private final Reviser admin = new Reviser(fleet, "t1");
+  private final Deployment program = admin.deploy("hit", hits("arrive"));
+
+  @Test
+  void aDepotOnHolidayIsWaitedForOnlyOnce() {
+    goOnHoliday(200 * HOUR);
+    restart();
+    assertThat(admin.replace(program, hits("depart"), 300 * HOUR))
+        .isEqualTo(new ReplaceOutcome.Unsure());
+
+    ScriptedFleet.site("d002").forEach(node -> fleet.member(node).start());
+    fleet.world.run(10_000);
+    switchOff();
+
+    assertThat(admin.replace(program, hits("depart"), 300 * HOUR))
+        .isEqualTo(done(300 * HOUR, "hit"));
+  }
+
+  /** The depot may have taken a later fact, whose answer only the restarted node had. */
+  @Test
+  @KnownBug("a holiday holds no change up")
+  void aDepotOnHolidayIsNotWaitedFor() {
+    goOnHoliday(200 * HOUR);
+    restart();
+
+    assertThat(admin.replace(program, hits("depart"), 300 * HOUR))
+        .as("a holiday holds no change up")
+        .isEqualTo(done(300 * HOUR, "hit"));
+  }
+
+  @Test
+  void aDepotThatHasRetiredIsNotWaitedFor() {
+    goOnHoliday(Time.FOR_EVER);
+    restart();
+
+    expectItIsReplaced();
+  }
+
+  @Test
+  void aSiteThatIsWrittenOffIsNotWaitedFor() {
+    fleet.scan("A", "d002", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.settle();
+    switchOff();
+    fleet.catalog.apply(new Change.WriteOffSite("d002", "fire", "admin"));
+    fleet.world.run(30_000);
+    restart();
+
+    expectItIsReplaced();
+  }
+
+  @Test
+  void aScheduledVersionAndALaterStartAreNotWaitedFor() {
+    Deployment later =
+        admin.deploy("later", hits("arrive"), new StartPoint(50 * HOUR, OptionalLong.empty()));
+    admin.replace(program, hits("lost"), 100 * HOUR);
+    fleet.close(2 * HOUR, "d000", "d001", "d002");
+    restart();
+
+    assertThat(admin.replace(later, hits("depart"), 60 * HOUR)).isEqualTo(done(60 * HOUR, "later"));
+    assertThat(admin.replace(admin.now("hit"), hits("depart"), 3 * HOUR))
+        .isEqualTo(done(3 * HOUR, "hit"));
+  }
+
+  @Test
+  void theTicksOfADepotThatHasClosedAheadAreNotWaitedFor() {
+    Deployment beat = admin.deploy("beat", TICKS, new StartPoint(0, OptionalLong.empty()));
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.closeAhead(200 * HOUR, "d002");
+    restart();
+
+    assertThat(admin.replace(beat, TICKS.replace("t - 1h", "t - 2h")))
+        .isEqualTo(done(2 * HOUR, "beat"));
+  }
+
+  private void expectItIsReplaced() {
+    assertThat(admin.replace(program, hits("depart"))).isEqualTo(done(2 * HOUR, "hit"));
+    fleet.scan("B", "d000", 3 * HOUR, "depart");
+    fleet.close(4 * HOUR, "d000", "d001");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("A v1", "B v2");
+    assertThat(admin.progressAt("t0", program)).isEqualTo(4 * HOUR);
+  }
+
+  private void goOnHoliday(long through) {
+    fleet.scan("A", "d002", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.closeAhead(through, "d002");
+    switchOff();
+  }
+
+  private void switchOff() {
+    ScriptedFleet.site("d002").forEach(node -> fleet.member(node).crash());
+  }
+
+  private void restart() {
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** What the fleet still refuses, though an operator may well ask for it (K28, K29). */
+class LimitsThatStayTest {
+  @Test
+  @KnownBug("CannotStart")
+  void aReaderOfAllHistoryDoesNotKeepATableFromChanging() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    var admin = new Reviser(fleet, "t0");
+    admin.deploy(
+        "ever",
+        """
+        .decl ever(parcel: symbol, region: symbol)
+        .output ever
+        ever(p, r) :- scan{parcel: p, depot: d}, dispatch{parcel: p}, region(d, r).
+        """);
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(HOUR, HOUR));
+    fleet.settle();
+
+    assertThat(admin.putRegion("north")).isEqualTo(done(5 * HOUR, "ever"));
+  }
+
+  @Test
+  @KnownBug("the successor joins")
+  void aDepotCanJoinAfterTheOnlyOneIsWrittenOff() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    fleet.close(HOUR, "d000");
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d000", "fire", "admin"));
+    fleet.settle();
+
+    fleet.catalog.apply(new Change.AddSite("d001", ScriptedFleet.site("d001"), "hash"));
+    fleet.startDepot("d001");
+    fleet.world.run(60_000);
+
+    assertThat(Optional.ofNullable(fleet.catalog.fleet().sites().get("d001")).filter(Site::isOpen))
+        .as("the successor joins")
+        .isPresent();
+  }
+
+  @Test
+  @KnownBug("These depots do not reply")
+  void aQuestionAboutOneDepotIsAnsweredWhileAnotherHasLeftAndIsOff() {
+    var fleet =
+        new QuestionFleet(1, ".stream scan(depot: symbol owner, at: time clock)", Map.of(), 1);
+    fleet.closeAll(HOUR, "d000", "d001");
+    fleet.closeAll(Time.FOR_EVER, "d002");
+    fleet.world.run(30_000);
+    var _ = fleet.world.network().isolate(ScriptedFleet.site("d002"));
+    String source = ".decl at(at: time) .output at at(t) :- scan{depot: \"d000\", at: t}.";
+
+    assertThatCode(() -> fleet.finish(fleet.start(source, Optional.empty(), OptionalLong.empty())))
+        .doesNotThrowAnyException();
+  }
+}
