@@ -24,7 +24,7 @@ def final_at(way):
 
 def spliced(judge, rules, tables):
     """The derivations that fall into the time of their own rules and tables, and the (time, row) of each answer that must come."""
-    r, ways, owed = judge.r, defaultdict(list), set()
+    r, ways, owed, earlier = judge.r, defaultdict(list), set(), []
     cuts = sorted({start for timeline in (rules, *tables.values()) for start, _ in timeline})
     for start, end in zip(cuts, cuts[1:] + [FOREVER]):
         program = in_force(rules, end)
@@ -37,6 +37,16 @@ def spliced(judge, rules, tables):
                 ways[row] += inside
                 if min(map(final_at, found)) > start:
                     owed.add((min(map(final_at, found)), row))
+            # A row that earlier rules were still waiting on, and that these make final before their time, needs what both need.
+            for before in earlier:
+                both = [(max(last, own[0]), (*needs, *own[1])) for last, needs in before.get(row, ()) for own in found if needs and final_at(own) <= start]
+                for way in both:
+                    if start < final_at(way) <= end:
+                        ways[row].append(way)
+                        if before is earlier[-1] and way[0] <= start:
+                            owed.add((final_at(way), row))
+        if all(judge.models[key] is not before for before in earlier[-1:]):
+            earlier = [before for before in earlier if before is not judge.models[key]] + [judge.models[key]]
     return dict(ways), owed
 
 

@@ -13,4 +13,4 @@
 **Cost.** The refusal, which is met only where a window grows by more than answers are kept. The identity of a later version's answer now stores its position. While a replacement is pending, each repeat from the old version costs a read.
 
 **What is left.** A subscriber who reads a row with no time before the earlier version has derived it sees the later number. Only waiting for every depot to close `T` could rule that out, since "the old version did not derive it" is a negation.
-Then one silent depot would stop a program that streams, which we judge worse. The row is true of both versions.
+Then one silent depot would stop a program that streams, which we judge worse. The row is true of both versions. A test in `VersionBoundariesTest` is marked as a known bug for it.

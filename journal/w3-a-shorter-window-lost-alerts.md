@@ -19,4 +19,4 @@ We did not just start the new version earlier. That is simpler, but gives rows f
 - To `restore` a version gets 422 if the rules before it may be waiting, and use a part of the schema that it does not see. Its source can be put as a replacement instead.
 - A run's start point in the catalog may now hold the sources of its predecessors, which an earlier build cannot read.
 
-**Limits.** A run takes over from its latest eight unlike predecessors, and from three whose waits have no known end. A row that the old rules derive only from a candidate after `T` is not handed over. Nor is a row with no time that the new rules derive only from facts before the old ones' look-back.
+**Limits.** A run takes over from its latest eight unlike predecessors, and from three whose waits have no known end. A row that the old rules derive only from a candidate after `T` is not handed over, since the old rules would have to run for ever; a test is marked as a known bug for that. Nor is a row with no time that the new rules derive only from facts before the old ones' look-back.

@@ -176,6 +176,34 @@ class VersionBoundariesTest {
     assertThat(rowsAt("t0", program)).containsExactly("new v1");
   }
 
+  @Test
+  @KnownBug("the version that a subscriber saw")
+  void aSubscriberSeesTheVersionThatARowEndsWith() {
+    String rules = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
+    Deployment program = deploy(rules.formatted("x"));
+    replace(rules.formatted("y"), 1000);
+    fleet.scan("A", "d000", 5000, "arrive");
+    fleet.world.run(10_000);
+    List<String> seen = rowsAt("t0", program);
+    fleet.scan("A", "d001", 200, "arrive");
+    fleet.close(9000, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).as("the version that a subscriber saw").containsAll(seen);
+  }
+
+  @Test
+  @KnownBug("the row that both versions derive")
+  void aRowThatTheOldRulesDeriveFromALaterFactIsHandedOver() {
+    String head = ".decl o(parcel: symbol) .output o ";
+    Deployment program = deploy(head + "o(p) :- scan{parcel: p, status: \"depart\"}.");
+    replace(head + "o(p) :- scan{parcel: p, status: \"arrive\"}.", 1000);
+    fleet.scan("A", "d000", 500, "arrive");
+    fleet.scan("A", "d000", 1500, "depart");
+    fleet.close(9000, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).as("the row that both versions derive").hasSize(1);
+  }
+
   private static String missing(int hours, boolean rowHasATime) {
     return """
         .decl o(parcel: symbol%s)
