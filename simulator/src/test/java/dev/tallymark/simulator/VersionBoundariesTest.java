@@ -179,7 +179,8 @@ class VersionBoundariesTest {
   @Test
   @KnownBug("the version that a subscriber saw")
   void aSubscriberSeesTheVersionThatARowEndsWith() {
-    String rules = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
+    String rules =
+        ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: s}, s != \"%s\".";
     Deployment program = deploy(rules.formatted("x"));
     replace(rules.formatted("y"), 1000);
     fleet.scan("A", "d000", 5000, "arrive");
