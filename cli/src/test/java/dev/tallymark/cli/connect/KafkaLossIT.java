@@ -1,12 +1,12 @@
 package dev.tallymark.cli.connect;
 
-import dev.tallymark.cli.KnownBug;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.server.Json;
 import java.io.IOException;
@@ -186,27 +186,34 @@ class KafkaLossIT {
   }
 
   /** Kafka deletes a group's offsets with their topic, and the source keeps nothing elsewhere. */
-@Test
-@KnownBug("went on without a word")
-void aTopicThatWasMadeAgainWhileTheSourceWasDownStopsIt() throws Exception {
-site.topic("unseen", 1);
-send("unseen", "read", 1_000);
-String line = "kafka-source --depot d000 --topic unseen=scan --closes marks --group unseen";
-try (Connector source = site.start(line)) {
-Site.eventually(source, "the commit", () -> site.broker.committed("unseen") == 1);
-}
-send("unseen", "never read", 1_000);
-site.broker.admin.deleteTopics(List.of("unseen")).all().get();
-Shell.eventually("the offsets to go with the topic", () -> site.broker.committed("unseen") == 0);
-site.topic("unseen", 1);
-send("unseen", "next", 1_000);
-try (Connector source = site.start(line)) {
-assertThat(catchThrowable(() -> Site.eventually(source, "a commit", () -> site.broker.committed("unseen") == 1)))
-.as("the source went on without a word").isNotNull().hasMessageContaining("made again");
-}
-}
+  @Test
+  @KnownBug("went on without a word")
+  void aTopicThatWasMadeAgainWhileTheSourceWasDownStopsIt() throws Exception {
+    site.topic("unseen", 1);
+    send("unseen", "read", 1_000);
+    String line = "kafka-source --depot d000 --topic unseen=scan --closes marks --group unseen";
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("unseen") == 1);
+    }
+    send("unseen", "never read", 1_000);
+    site.broker.admin.deleteTopics(List.of("unseen")).all().get();
+    Shell.eventually(
+        "the offsets to go with the topic", () -> site.broker.committed("unseen") == 0);
+    site.topic("unseen", 1);
+    send("unseen", "next", 1_000);
+    try (Connector source = site.start(line)) {
+      assertThat(
+              catchThrowable(
+                  () ->
+                      Site.eventually(
+                          source, "a commit", () -> site.broker.committed("unseen") == 1)))
+          .as("the source went on without a word")
+          .isNotNull()
+          .hasMessageContaining("made again");
+    }
+  }
 
-private void send(String topic, String parcel, long at) throws Exception {
+  private void send(String topic, String parcel, long at) throws Exception {
     site.producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
   }
 
