@@ -34,11 +34,11 @@ class Scanner:
         self.turn, self.held, self.left, self.history = threading.Lock(), False, False, []
         self.thread = spawn(run, self.work)
 
-    def insist(self, path, body):
+    def insist(self, path, body, admin=False):
         fleet, first = self.run.fleet, now()
         while not self.run.over:
             members = [n for n in fleet.site(self.depot) if n not in fleet.down]
-            if members and not (reply := fleet.ask(self.random.choice(members), "POST", path, body)).unknown:
+            if members and not (reply := fleet.ask(self.random.choice(members), "POST", path, body, admin=admin)).unknown:
                 return {"depot": self.depot, "sent": first, "got": now(), "status": reply.status, "reply": reply.json}
             time.sleep(0.05)
         raise SystemExit
@@ -56,7 +56,8 @@ class Scanner:
     def close(self, through, streams=None):
         entry = {"depot": self.depot, "through": through, "streams": streams, "sent": now(), "got": None}
         self.run.record["closes"].append(entry)
-        entry.update(self.insist("/v1/close", {"through": through, **({"streams": streams} if streams else {})}))
+        body = {"through": through, **({"streams": streams} if streams else {})}
+        entry.update(self.insist("/v1/close", body, admin=through == FOREVER))
         if not streams:
             self.closed = max(self.closed, through)
 

@@ -203,7 +203,7 @@ public final class DepotCommand extends Family {
     String body = closeBody(through, streams).toString();
     return atEach(
         command,
-        sites(fleet, depots, fleet::asDepot),
+        sites(fleet, depots, through == Time.FOR_EVER ? fleet::asAdminAt : fleet::asDepot),
         site -> closed(site.call("POST", "/v1/close", body)),
         "CLOSED THROUGH",
         closed -> Times.show(closed.get("through").asLong()));
