@@ -13,3 +13,8 @@ Choosing a time some way ahead only delays the halt, and would put off every cha
 **The tests.** `ChangesThatWouldWaitTest` has one for each part, and the second is expected to fail.
 
 **What it cost.** One more kind of message.
+
+## Attempts to break it
+
+We looked again for a way out of the doubt, and there is none. Take a node that has confirmed the fence and then hears nobody. In one run the others made the change, in another they lifted the fence, and it sees the same in both.
+Any answer of the old version past the time is false in the first run, and any of the new one in the second. A lease or another phase only moves that moment. Every node must confirm, or W9 comes back.

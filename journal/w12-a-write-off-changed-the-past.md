@@ -12,6 +12,14 @@
 
 **The tests.** `WriteOffPastTest`, and `WriteOffIT` for the refusal.
 
-**What it cost.** After a write-off, answers wait until every node's have been read once, which grows with their size. A node that is silent is waited for 10 s, and merged when it is back.
-If only that node had delivered an answer, the others may meanwhile give a labeled one in its place, and in the end every node has both. A test that is expected to fail shows that. To wait for it without end would let one dead tally node stop a fleet that has just lost a site.
+**What it cost.** After a write-off, answers wait until every node's have been read once, which grows with their size.
+A write-off gets 503 while any tally node is silent. If one stops in the seconds between that check and the copy, answers wait, streamed ones too, until it is back or has been removed. The log names it.
+The offer of a copy has a new last field.
 A program that is resumed or replaced still loses what it knew from the site, and labels its answers.
+
+## Attempts to break it
+
+At first a silent node was waited for only 10 s. If it alone had delivered a count, the others gave a labeled one for the same window, and every node ended with both.
+Nothing tells such a node from one that has nothing more, so no timeout can be right. Now the lane waits for it. A copy of a node that has merged all the others is enough, so a later loss of a disk needs only one peer.
+A node that has heard that the write-off began, but not that it ended, is copied at once and again when it knows. `WriteOffPastTest` has these cases, with two more mutants.
+Its test of a node that was away expected progress without that node, and now expects the same progress at every node once it is back.

@@ -17,3 +17,18 @@ In turn, its rule that an answer waits only for its need now lets such a row wai
 
 **What it cost.** History cannot be corrected by a table. A table needs replies from half of the open depots, and waits up to 3 s for a silent one.
 Under a manual clock, a program whose `start` is ahead of the closes gives its answers from tables alone only when they reach it. The answer store has a new kind of key.
+
+## Attempts to break it
+
+Three more ways were found, and are mended.
+
+- The depots were asked before the fence, seconds ahead of the commit if one was slow. A question that ended meanwhile had its answers rewritten by the table. They are now asked again behind the fence,
+  and a question that reads a static relation ends only after it has confirmed the catalog and waited for such a fence to go. That costs the question a round trip and a quorum at its end. It holds the table's readers for a round trip more, or 0.8 s if a depot is silent.
+- A question with a `start` in the future gave the rows of a table that was only scheduled. If it reads any later table, its answers from tables alone now wait for its `start`, as a program's do.
+- In traffic that is played ahead of the time of day, one depot that had closed for ever opened the closed past of the others to a table.
+
+`QuestionBesideTableTest` and `TableInForceTest` show them, each with a mutant.
+
+The simulator's allowance for such a row was wider than the rule: it asked for the closes of every stream, and ignored the time of day. It now goes by the streams that `progress` waits for, and by the wall clock.
+
+Under a wall clock each node goes by its own time of day. One whose clock is ahead gives a scheduled table's rows early by that much. They stay true, but the table can then not be corrected.
