@@ -111,6 +111,7 @@ class WriteOffPastTest {
     fleet.tally("t2").crash();
     fleet.wipeAndStart("t1");
     fleet.world.run(30_000);
+    fleet.tally("t0").crash();
 
     fleet.close(5 * HOUR, "d000");
     fleet.settle();
