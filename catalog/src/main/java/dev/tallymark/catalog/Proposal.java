@@ -72,6 +72,8 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
     return inner instanceof Change.ChargeGuesses
             || inner instanceof Change.ShrinkTables
             || inner instanceof Change.SkipVersions
+            || inner instanceof Change.ReportCloses
+            || (inner instanceof Change.Admit admit && !admit.endedStreams().isEmpty())
         ? Optional.empty()
         : Optional.of(new Proposal(id, basis, change, false));
   }

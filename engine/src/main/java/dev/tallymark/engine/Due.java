@@ -53,6 +53,11 @@ public final class Due {
     return dial < set.length && set[dial] ? OptionalLong.of(times[dial]) : OptionalLong.empty();
   }
 
+  /** The next tick, or an earlier time through which it waits for the ticks to be known. */
+  public OptionalLong ticks() {
+    return at(TICKS);
+  }
+
   /** The earliest close of the stream, by whichever depot, that could matter. */
   public OptionalLong close(int stream) {
     return LongStream.concat(at(1 + 2 * stream).stream(), at(2 + 2 * stream).stream()).min();

@@ -166,7 +166,6 @@ class WrongTimeTest {
   }
 
   @Test
-  @KnownBug("the state during the holiday")
   void soDoesOneThatPassesWhatFollowsBetweenShards() {
     fleet = new ScriptedFleet(3, 2, 2);
     Deployment idle =

@@ -51,6 +51,7 @@ final class Evaluation implements InputOwner {
   private final Leash leash;
   private final Arrangements arrangements;
   private final Keeper keeper;
+  private final TickLimit ticks;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
@@ -79,6 +80,7 @@ final class Evaluation implements InputOwner {
       throws IOException {
     this.arrangements = arrangements;
     this.keeper = keeper;
+    this.ticks = ticks;
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
@@ -86,10 +88,13 @@ final class Evaluation implements InputOwner {
     boolean restoring = saved.hasNext();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
+      TickYield passed = ticks.yieldOf(stage);
       Engine.Sink sink =
           leash.metered(
-              (send, tuple) ->
-                  outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple)));
+              (send, tuple) -> {
+                passed.sent(send);
+                outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple));
+              });
       Arrangements.EngineMaker maker =
           setup ->
               restoring
@@ -97,7 +102,7 @@ final class Evaluation implements InputOwner {
                   : leash.create(setup, sink);
       if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
           instanceof Engine made) {
-        stages.put(stage, new TallyStage(made, ticks));
+        stages.put(stage, new TallyStage(made, ticks, passed));
         extracts.add(planned, stage, made, this);
       }
     }
@@ -200,6 +205,20 @@ final class Evaluation implements InputOwner {
     return requireNonNull(stages.get(stage)).limit(cut);
   }
 
+  TickLimit ticks() {
+    return ticks;
+  }
+
+  /** Of these finished cuts, the parts that the later stages may count on. */
+  StageCuts sentOnUnder(StageCuts finished, boolean atRest) {
+    return StageCuts.of(
+        Math.min(finished.last(), stages.size()),
+        stage ->
+            finished.at(stage) instanceof Cut cut
+                ? ticks.sentOnUnder(cut, engine(stage), atRest)
+                : null);
+  }
+
   Gauge gauge() {
     return gauge;
   }
@@ -244,6 +263,8 @@ final class Evaluation implements InputOwner {
       backlog = 0;
       ballast = 0;
     }
+    // More steps under the same cut let the later stages count on more of it.
+    finishedMore |= ticks.stepsAheadOfLaterStages();
     rested |= done;
     resting = done;
     return done;

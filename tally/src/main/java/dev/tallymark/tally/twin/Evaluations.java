@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -76,10 +77,14 @@ final class Evaluations {
   /** Those that have started since the last cut, which says nothing of them. */
   private final Set<Long> uncut = new HashSet<>();
 
+  /** Those whose later stages may not count on all of a finished cut. */
+  private final Set<Long> stepping = new HashSet<>();
+
   private final Arrangements arrangements;
   private final ExtractRouter extracts = new ExtractRouter();
   private final Kennel kennel;
   private final Clock clock;
+  private final BooleanSupplier closesByClock;
   private final Runnable again;
   private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
   private long version;
@@ -94,12 +99,14 @@ final class Evaluations {
       Kennel kennel,
       Arrangements arrangements,
       Clock clock,
+      BooleanSupplier closesByClock,
       Runnable again,
       Evaluation.Outlet outlet) {
     this.plans = plans;
     this.kennel = kennel;
     this.arrangements = arrangements;
     this.clock = clock;
+    this.closesByClock = closesByClock;
     this.again = again;
     this.outlet = outlet;
   }
@@ -208,10 +215,18 @@ final class Evaluations {
   /** The cuts for which each program has sent all that follows. */
   Mostly<StageCuts> finished() {
     return inputs.with(
-        ProgramSet.of(Stream.concat(awake.all(), uncut.stream()).toList()), this::finished);
+        ProgramSet.of(
+            Stream.concat(awake.all(), Stream.concat(uncut.stream(), stepping.stream())).toList()),
+        this::sentOnUnder);
   }
 
-  /** The same, for one program that runs. */
+  private StageCuts sentOnUnder(long program) {
+    return stepping.contains(program)
+        ? requireNonNull(running.get(program)).sentOnUnder(finished(program), !awake.has(program))
+        : finished(program);
+  }
+
+  /** The cuts that one running program has worked through, with the ticks that it may make yet. */
   StageCuts finished(long program) {
     return awake.has(program) ? requireNonNull(running.get(program)).finished() : inputOf(program);
   }
@@ -410,17 +425,21 @@ final class Evaluations {
     }
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
     Planned planned = plans.apply(program);
+    var ticks = new TickLimit(planned, clock, closesByClock);
     running.put(
         id,
         new Evaluation(
             planned,
             leash,
-            new TickLimit(planned, clock),
+            ticks,
             outlet,
             saved,
             arrangements,
             extracts,
             new Keeper()));
+    if (ticks.stepsAheadOfLaterStages()) {
+      stepping.add(id);
+    }
     uncut.add(id);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));
@@ -480,6 +499,7 @@ final class Evaluations {
   private void drop(long program) {
     sleepers.forget(program);
     unfiled.remove(program);
+    stepping.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
     backlogged.remove(evaluation);
     if (!evaluation.packedAnswers().isEmpty()) {

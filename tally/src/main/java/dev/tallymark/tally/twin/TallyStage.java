@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TallyStage {
   private final Engine engine;
   private final TickLimit ticks;
+  private final TickYield passed;
   private @Nullable Cut given;
 
   /** What the engine was handed for the cut that was given. */
@@ -19,9 +20,10 @@ final class TallyStage {
 
   private @Nullable Cut finished;
 
-  TallyStage(Engine engine, TickLimit ticks) {
+  TallyStage(Engine engine, TickLimit ticks, TickYield passed) {
     this.engine = engine;
     this.ticks = ticks;
+    this.passed = passed;
     given = last();
     handed = given;
     finished = given;
@@ -50,7 +52,7 @@ final class TallyStage {
 
   /** The cut, with no more ticks than the engine should make next. */
   Cut limit(Cut cut) {
-    return ticks.apply(cut, ticksReached(), engine);
+    return ticks.apply(cut, ticksReached(), engine, passed);
   }
 
   /** The engine was at rest, and did not await this cut. */
@@ -66,7 +68,9 @@ final class TallyStage {
     Cut before = last();
     if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
+      long from = Math.max(ticksReached(), ticks.firstTick());
       handed = limit(cut);
+      passed.begin(from, handed.horizon());
       engine.advance(handed);
     }
     boolean done = leash.run(engine);
@@ -75,7 +79,7 @@ final class TallyStage {
   }
 
   private boolean hasTicksLeft(Cut cut) {
-    return ticks.hasStepLeft(cut, ticksReached(), engine);
+    return ticks.hasStepLeft(cut, ticksReached(), engine, passed);
   }
 
   private long ticksReached() {

@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.Engine;
@@ -15,9 +16,12 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,14 +36,18 @@ import java.util.stream.Stream;
  *
  * <p>Where each row waits for depots of its own, a holiday lets a few rows be decided far ahead,
  * and the others pile up. So ticks beyond the time of day are made in steps, while the state is
- * small. Not for a question, which must be complete, nor where a later stage would count on them.
+ * small and few tuples have gone ahead to later stages. Those are told only of the closes whose
+ * ticks have been made. The probes of {@code why} take no steps, since they must be complete beyond their progress.
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
+  private static final long MAX_TUPLES_AHEAD = 100_000;
   private static final int TICKS_A_STEP = 16;
 
   private final Plan plan;
   private final Clock clock;
+  private final BooleanSupplier closesByClock;
+  private final long since;
   private final List<Wait.Close> closes;
 
   /** How far the horizon rises at a time, beyond the time of day. For ever if it rises at once. */
@@ -48,17 +56,21 @@ final class TickLimit {
   /** No step is spent on the time before this. */
   private final long firstTick;
 
-  TickLimit(Planned planned, Clock clock) {
+  private final boolean stepsAheadOfLaterStages;
+
+  TickLimit(Planned planned, Clock clock, BooleanSupplier closesByClock) {
     plan = planned.plan();
     this.clock = clock;
+    this.closesByClock = closesByClock;
     closes = plan.ticks() ? closesAroundTicks(plan) : List.of();
-    boolean inSteps =
-        plan.ticks() && !passesTicksOn(plan) && !QuestionName.isQuestion(planned.program().name());
+    boolean inSteps = closes.stream().anyMatch(TickLimit::variesByRow) && !isProbe(planned);
+    stepsAheadOfLaterStages = inSteps && passesTicksOn(plan);
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
     stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
-    long since = planned.program().since();
-    firstTick = ticks.stream().mapToLong(tick -> tick.from().orElse(since)).min().orElse(since);
+    since = planned.program().since();
+    long first = since == Time.NEVER ? 0 : since;
+    firstTick = ticks.stream().mapToLong(tick -> tick.from().orElse(first)).min().orElse(first);
   }
 
   /**
@@ -66,28 +78,124 @@ final class TickLimit {
    *
    * @param reached the horizon that the engine has had
    */
-  Cut apply(Cut cut, long reached, Engine engine) {
+  Cut apply(Cut cut, long reached, Engine engine, TickYield passed) {
     if (closes.isEmpty()) {
       return cut;
     }
     long limit = furthest(cut, true);
-    if (stepMillis != Time.FOR_EVER) {
-      long due =
-          Math.max(
-              Math.max(reached, firstTick), Math.max(furthest(cut, false), clock.wallMillis()));
-      if (due < limit) {
-        boolean hasRoom = engine.stateBytes() < MAX_BYTES_AHEAD;
-        limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
-      }
+    if (stepMillis != Time.FOR_EVER && reached < limit) {
+      long present = present(cut);
+      long due = Math.max(reached, present);
+      boolean hasRoom = due < limit && hasRoom(present, reached, engine, passed);
+      limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
     }
     return limit >= cut.horizon() ? cut : cut.withHorizon(limit);
   }
 
   /** Whether an engine that has finished a cut up to that horizon may take another step at once. */
-  boolean hasStepLeft(Cut cut, long reached, Engine engine) {
+  boolean hasStepLeft(Cut cut, long reached, Engine engine, TickYield passed) {
     return stepMillis != Time.FOR_EVER
         && reached < Math.min(cut.horizon(), furthest(cut, true))
-        && engine.stateBytes() < MAX_BYTES_AHEAD;
+        && hasRoom(present(cut), reached, engine, passed);
+  }
+
+  private static boolean hasRoom(long present, long reached, Engine engine, TickYield passed) {
+    return engine.stateBytes() < MAX_BYTES_AHEAD
+        && passed.between(present, reached) < MAX_TUPLES_AHEAD;
+  }
+
+  /** Up to this time ticks are made at once, whatever they cost. */
+  private long present(Cut cut) {
+    long present = Math.max(firstTick, Math.max(furthest(cut, false), clock.wallMillis()));
+    // Under a manual clock, a few silent depots must not pass for the present (I5).
+    return present < cut.horizon() && !closesByClock.getAsBoolean()
+        ? Math.max(present, closedByMost(cut))
+        : present;
+  }
+
+  long firstTick() {
+    return firstTick;
+  }
+
+  TickYield yieldOf(int stage) {
+    var sends = new BitSet();
+    if (stepsAheadOfLaterStages) {
+      Stage own = plan.stages().get(stage);
+      Set<String> derived = followingFromTicks(List.of(own));
+      for (int send = 0; send < own.sends().size(); send++) {
+        sends.set(send, passesOn(own.sends().get(send), derived));
+      }
+    }
+    return new TickYield(sends);
+  }
+
+  /** Whether a stage may have finished a cut, and yet owe a later stage what follows from ticks. */
+  boolean stepsAheadOfLaterStages() {
+    return stepsAheadOfLaterStages;
+  }
+
+  /**
+   * The part of a finished cut from which a later stage has been sent all that follows.
+   *
+   * @param atRest whether the engine has slept through that cut, or come to rest under it
+   */
+  Cut sentOnUnder(Cut finished, Engine engine, boolean atRest) {
+    long made = engine.finished().map(Cut::horizon).orElse(Time.NEVER);
+    long sure = Math.max(made, furthest(finished, false));
+    long wanted = furthest(finished, true);
+    if (sure >= wanted || (atRest && !awaitsTicks(engine, Math.min(wanted, finished.horizon())))) {
+      return finished;
+    }
+    return finished.meet(Cut.level(finished.roster(), finished.streams(), sure));
+  }
+
+  private static boolean awaitsTicks(Engine engine, long through) {
+    return engine.due().ticks().stream().anyMatch(time -> time <= through);
+  }
+
+  /** The depots for whose sake ticks have not been made. No candidate shows that it waits. */
+  List<Engine.Holdup> holdups(Cut cut) {
+    long limit = furthest(cut, true);
+    List<Relation.Tick> ticks = ticksOf(plan);
+    var holdups = new ArrayList<Engine.Holdup>();
+    for (Wait.Close close : closes) {
+      int stream = plan.schema().streamNumber(close.stream());
+      for (String depot : alwaysAwaited(close, cut)) {
+        long closed = Math.max(limit, cut.through(stream, depot));
+        ticks.stream()
+            .mapToLong(tick -> firstAfter(closed, tick))
+            .filter(time -> time <= cut.horizon())
+            .min()
+            .ifPresent(time -> holdups.add(new Engine.Holdup(depot, stream, time)));
+      }
+    }
+    return holdups;
+  }
+
+  private static List<String> alwaysAwaited(Wait.Close close, Cut cut) {
+    if (close.owners() instanceof Wait.One(Term.Symbol(String depot))
+        && cut.roster().indexOf(depot) >= 0) {
+      return List.of(depot);
+    }
+    return variesByRow(close) ? List.of() : cut.roster().names();
+  }
+
+  private long firstAfter(long time, Relation.Tick tick) {
+    long from =
+        Math.max(Saturating.add(time, 1), tick.from().orElse(since == Time.NEVER ? 0 : since));
+    long past = Math.floorMod(from, tick.period());
+    return past == 0 ? from : Saturating.add(from, tick.period() - past);
+  }
+
+  private static boolean variesByRow(Wait.Close close) {
+    return !(close.owners() instanceof Wait.Every
+        || close.owners() instanceof Wait.One(Term.Symbol _));
+  }
+
+  private static boolean isProbe(Planned planned) {
+    return QuestionName.parse(planned.program().name())
+        .filter(name -> !name.account().equals(QuestionName.ASK))
+        .isPresent();
   }
 
   private static List<Relation.Tick> ticksOf(Plan plan) {
@@ -108,6 +216,22 @@ final class TickLimit {
     return furthest;
   }
 
+  /** The latest time through which over half of the open depots have closed an awaited stream. */
+  private long closedByMost(Cut cut) {
+    long latest = Time.NEVER;
+    for (Wait.Close close : closes) {
+      int stream = plan.schema().streamNumber(close.stream());
+      long[] open =
+          cut.roster().names().stream()
+              .mapToLong(depot -> cut.through(stream, depot))
+              .filter(time -> time != Time.FOR_EVER)
+              .sorted()
+              .toArray();
+      latest = open.length == 0 ? latest : Math.max(latest, open[(open.length - 1) / 2]);
+    }
+    return latest;
+  }
+
   private long furthest(Wait.Close close, Cut cut, boolean forSomeRow) {
     int stream = plan.schema().streamNumber(close.stream());
     return switch (close.owners()) {
@@ -119,24 +243,28 @@ final class TickLimit {
 
   /** Whether a stage on the shards sends a later one something that follows from a tick. */
   private static boolean passesTicksOn(Plan plan) {
-    Set<String> derived = followingFromTicks(plan);
+    Set<String> derived = followingFromTicks(plan.stages());
     return plan.stages().stream()
         .skip(1)
         .flatMap(stage -> stage.sends().stream())
-        .anyMatch(send -> !(send instanceof Send.Answer) && derived.contains(send.relation()));
+        .anyMatch(send -> passesOn(send, derived));
   }
 
-  private static List<Step> stepsOf(Plan plan) {
-    return plan.stages().stream()
+  private static boolean passesOn(Send send, Set<String> relations) {
+    return !(send instanceof Send.Answer) && relations.contains(send.relation());
+  }
+
+  private static List<Step> stepsOf(List<Stage> stages) {
+    return stages.stream()
         .flatMap(stage -> stage.strata().stream())
         .flatMap(List::stream)
         .toList();
   }
 
-  private static Set<String> followingFromTicks(Plan plan) {
-    List<Step> steps = stepsOf(plan);
+  private static Set<String> followingFromTicks(List<Stage> stages) {
+    List<Step> steps = stepsOf(stages);
     var derived = new HashSet<String>();
-    plan.stages().stream()
+    stages.stream()
         .flatMap(stage -> stage.tables().stream())
         .filter(table -> table.relation().kind() instanceof Relation.Tick)
         .forEach(table -> derived.add(table.relation().name()));
@@ -151,8 +279,8 @@ final class TickLimit {
 
   /** The waits of all that follows from a tick, and of all whose tuples are joined with that. */
   private static List<Wait.Close> closesAroundTicks(Plan plan) {
-    List<Step> steps = stepsOf(plan);
-    var around = new HashSet<>(followingFromTicks(plan));
+    List<Step> steps = stepsOf(plan.stages());
+    var around = new HashSet<>(followingFromTicks(plan.stages()));
     for (int before = -1; before != around.size(); ) {
       before = around.size();
       stepsOf(around, steps).stream().flatMap(TickLimit::drivers).forEach(around::add);
@@ -162,6 +290,7 @@ final class TickLimit {
             step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty())
         .filter(Wait.Close.class::isInstance)
         .map(Wait.Close.class::cast)
+        .distinct()
         .toList();
   }
 

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -164,12 +165,14 @@ public final class Twin {
             new FromDepots());
 
     inbox = new Inbox(host, place, new FromShards());
+    BooleanSupplier closesByClock = () -> ClosingClock.allowanceOf(this.fleet, genesis).isPresent();
     evaluations =
         new Evaluations(
             plans,
             kennel,
             arrangements,
             host.clock(),
+            closesByClock,
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
@@ -187,7 +190,7 @@ public final class Twin {
             host.clock(),
             frontier,
             evaluations,
-            () -> ClosingClock.allowanceOf(this.fleet, genesis).isPresent());
+            closesByClock);
     waitingReplies =
         new WaitingReplies(
             host.clock(),

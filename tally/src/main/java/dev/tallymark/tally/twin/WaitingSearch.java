@@ -56,12 +56,14 @@ final class WaitingSearch implements WaitingReplies.Search {
   @Override
   public List<Tally.Waiting> depots() {
     Cut cut = frontier.cuts().of(program);
-    return Stream.concat(
+    return Stream.of(
             searches().stream()
                 .flatMap(
                     search ->
                         attempt(() -> search.holdups(cut), List.<Engine.Holdup>of()).stream()),
+            evaluations.get(program).stream().flatMap(one -> one.ticks().holdups(cut).stream()),
             frontier.remarks().holdups(program).stream())
+        .flatMap(holdups -> holdups)
         .map(
             holdup ->
                 new Tally.Waiting(

@@ -1,0 +1,140 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** Ticks that are not made yet hide nothing (N6). */
+class LimitedTicksTest {
+  private static final String IDLE =
+      """
+      .decl idle(hour: time)
+      .output idle
+      idle(w) :- tick(1h, w), !{ scan{at: t}, w <= t, t < w + 1h }.
+      """;
+
+  private static final String NEVER_IDLE =
+      """
+      .decl probe(depot: symbol, minute: time)
+      probe(d, w) :- scan{depot: d, at: t}, w = bucket(t, 1m).
+      probe("d002", w) :- n = range(1, 14), w = n * 1d.
+      .decl busy(depot: symbol, minute: time)
+      .output busy
+      busy(d, w) :- probe(d, w), !idle(_, d, w).
+      """;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(3, 2, 2);
+
+  @Test
+  void waitingNamesTheDepotThatHoldsTheNextTickBack() {
+    Deployment idle = fleet.deploy("idle", IDLE);
+    fleet.close(HOUR - 1, "d002");
+    fleet.close(5 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", idle)).containsExactly(List.of(0L));
+
+    assertThat(waiting(idle))
+        .containsExactly(new Tally.Waiting("d002", "scan", HOUR - 1, HOUR));
+  }
+
+  @Test
+  void andOneThatHasNeverClosed() {
+    Deployment idle = fleet.deploy("idle", IDLE);
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(waiting(idle)).extracting(Tally.Waiting::depot).containsExactly("d002");
+  }
+
+  @Test
+  void andOneThatHoldsBackARuleThatLooksBackFromItsTick() {
+    Deployment idle = fleet.deploy("idle", IDLE.replace("w <= t, t < w + 1h", "w - 1h < t, t <= w"));
+    fleet.close(HOUR + 5, "d002");
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(waiting(idle)).containsExactly(new Tally.Waiting("d002", "scan", HOUR + 5, 2 * HOUR));
+  }
+
+  @Test
+  void aSilentDepotDoesNotHoldALargeProgramBackUnderAManualClock() {
+    Deployment idle = fleet.deploy("idle", perDepot(1, 200, ""));
+    fleet.close(18 * HOUR - 1, "d000");
+    fleet.close(18 * HOUR - 1, "d001");
+
+    assertThat(fleet.answers("t0", idle)).hasSize(2 * 18 * 60);
+  }
+
+  /** The later stage waits for the row's own depot too, so it could decide ahead of the ticks. */
+  @Test
+  void aLaterStageDoesNotCountOnTicksThatAreNotMade() {
+    Deployment busy = fleet.deploy("busy", perDepot(200, 2, NEVER_IDLE));
+    fleet.scan("P", "d002", 7 * 60_000, "arrive");
+    fleet.close(14 * 24 * HOUR, "d002");
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().suspended(busy)).isEmpty();
+    assertThat(rowsOfBusy(busy)).containsExactly(List.of("d002", 7 * 60_000L));
+
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.close(HOUR - 1, "d000", "d001");
+    assertThat(rowsOfBusy(busy)).containsExactly(List.of("d002", 7 * 60_000L));
+    assertThat(fleet.progressOf("t0", busy)).isEqualTo(HOUR - 1);
+  }
+
+  @Test
+  void aSmallProgramOfSeveralStagesAnswersForTheWholeHoliday() {
+    Deployment busy = fleet.deploy("busy", perDepot(1, 1, NEVER_IDLE));
+    fleet.scan("P", "d002", 23 * HOUR, "arrive");
+    fleet.close(23 * HOUR + 59_999, "d002");
+
+    assertThat(rowsOfBusy(busy)).containsExactly(List.of("d002", 23 * HOUR));
+  }
+
+  @Test
+  void aQuestionIsAnsweredDuringAHoliday() {
+    var asked =
+        new QuestionFleet(
+            1,
+            ".stream scan(depot: symbol owner, at: time clock)\n.static route_stop(r: symbol, d: symbol)",
+            Map.of("route_stop", List.of(List.of("r", "d000"), List.of("r", "d002"))),
+            1);
+    asked.closeAll(60_000 - 1, "d000", "d001");
+    asked.closeAll(60 * 24 * HOUR, "d002");
+
+    assertThat(asked.finish(asked.start(perDepot(500, 1, ""), Optional.empty(), OptionalLong.empty())))
+        .hasSize(501);
+  }
+
+  /** It has so many rows at d002, and at each other depot. */
+  private static String perDepot(int others, int ofD002, String more) {
+    return """
+        .decl line(n: number, depot: symbol)
+        line(n, "d002") :- n = range(0, %d).
+        line(n, d) :- route_stop(_, d), d != "d002", n = range(0, %d).
+        .decl idle(n: number, depot: symbol, minute: time)
+        .output idle
+        idle(n, d, w) :- line(n, d), tick(1m, w), !{ scan{depot: d, at: t}, w <= t, t < w + 1m }.
+        """
+            .formatted(ofD002, others)
+        + more;
+  }
+
+  private List<List<Object>> rowsOfBusy(Deployment program) {
+    return fleet.answers("t0", program).stream().filter(row -> row.size() == 2).toList();
+  }
+
+  private List<Tally.Waiting> waiting(Deployment program) {
+    var replies = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(program, replies::add));
+    fleet.settle();
+    return replies.getFirst().orElseThrow();
+  }
+}
