@@ -9,3 +9,5 @@
 **Test.** `WrongTimeTest`.
 
 **Cost.** Under a manual clock nothing expires while half of the open depots have stopped closing, and each step of expiry takes one change of the catalog for each depot. The catalog has a new change, `ReportCloses`, and a new field for each site.
+
+**Attempts to break it.** During a rolling upgrade, a new leader would have put `ReportCloses`, or an `Admit` with ended streams, into a log that an older voter cannot read. Both now wait until every voter is upgraded (`OlderVotersTest`), and so does expiry under a manual clock. By reading alone: a depot that is the only one to have closed can still raise the floor to a day past the time of day, less the retention.

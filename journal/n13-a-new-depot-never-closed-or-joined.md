@@ -9,3 +9,5 @@
 **Test.** The last three of `RosterTest`.
 
 **Cost.** Each depot tells the catalog when it closes a stream for ever. `Admit` has a new form with those streams. If depots have ended different streams, a newcomer loses those of its sponsor.
+
+**Attempts to break it.** A depot joined a simulated fleet that had ended one stream, while programs read that stream and a tally node restarted. Their answers and `progress` were right. For rolling upgrades, see [D6](d6-one-wrong-year-expired-the-facts-of-others.md).

@@ -9,3 +9,5 @@
 **Test.** `NoBarrierTest` demands answers during the silence: in both cases, and after each of a random series of deploys, outages, restarts and changes of priority. The seeds of the simulator still demand them only after healing.
 
 **Cost.** During a burst of deploys, arrangements are backfilled that will soon be replaced. That was not measured.
+
+**Attempts to break it.** `SilentDepotSeriesTest` has nine shapes of rule, six kinds of silence and up to three shards. It demands answers from old and new programs after deploys, replacements, removals, changes of priority, moves, lost disks and restarts of all tally nodes. Thirty series found no barrier, and six are kept. Memory was never short in them.

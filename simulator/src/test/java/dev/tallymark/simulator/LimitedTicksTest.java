@@ -113,6 +113,27 @@ class LimitedTicksTest {
         .hasSize(501);
   }
 
+  @Test
+  @KnownBug("the state during the holiday")
+  void aRuleThatNamesTheDepotDoesNotMakeTheTicksOfAnother() {
+    String named =
+        """
+        .decl shut(minute: time)
+        .output shut
+        shut(w) :- tick(1m, w), !{ scan{depot: "d002", at: t}, w <= t, t < w + 1m }.
+        """;
+    Deployment idle = fleet.deploy("idle", perDepot(50, 1, named));
+    fleet.close(4 * 24 * HOUR, "d002");
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.settle();
+    fleet.tally("t0").call(node -> node.usage(idle, usage::add));
+    fleet.settle();
+
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes())
+        .as("the state during the holiday")
+        .isLessThan(32 << 20);
+  }
+
   /** It has so many rows at d002, and at each other depot. */
   private static String perDepot(int others, int ofD002, String more) {
     return """
