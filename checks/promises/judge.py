@@ -72,8 +72,9 @@ class Judge:
                 if expired:
                     self.expect(self.may_expire(call["depot"], call["facts"][0][2], call["t"]), "R1 R4", "a fact expired too soon", *where)
             elif call["purpose"] == "misdated":
-                is_absurd = call["facts"][0][2] > history.furthest_close(call["t"]) + 24 * 3_600_000
-                self.expect(status == 200 or status == 400 and is_absurd, "F3 F5", "a fact that is some hours ahead was refused", *where)
+                may_refuse = history.wall and call["facts"][0][2] > sent + 24 * 3_600_000
+                self.expect(status == 200 or status == 400 and may_refuse and call["reply"].get("far_ahead") == [0], "F3 F5",
+                            "a fact that is dated ahead was refused, though not as the interface says", *where)
             else:
                 self.expect(status == 200 and call["reply"]["acked"] == len(call["facts"]), "F3 F5", "a good batch was refused", *where)
                 for line in late:
