@@ -10,16 +10,17 @@ A rule that waits for a group of depots, or for one that its row names, may have
 
 With several shards the ticks are made in one stage and pile up in the next. So a stage also stops once it has passed 100,000 tuples of future ticks on, and the later stages are told only of the closes whose ticks it has made. `ask` takes the same steps.
 
-**Still open.** The limit is one for the whole program, and is the furthest of its waits. So one rule that names the closed-ahead depot lets the ticks run for the others too. Under a manual clock, ticks before the time of day are made at once, and so are those that most depots have closed.
+**Still open.** Under a manual clock, ticks before the time of day are made at once, and so are those that most depots have closed. To hold those back would let a silent depot delay answers that do not need it.
 
 **Test.** `WrongTimeTest` and `LimitedTicksTest`, which has the open case as a known bug.
 
 **Cost.** A large program gives the answers for the future ticks of a depot that has closed ahead only as their time comes. Then there are those refusals. One such fact has its whole request refused, with the lines in `far_ahead`. Future facts that are already stored are copied once in each retention. The members of a site have one new kind of reply.
 
-**Attempts to break it.** No wrong answer was found, also in 100 seeds with the limits set so low that hardly a tick was made ahead. Three faults were, and are fixed:
+**Attempts to break it.** No wrong answer was found, also in 100 seeds with the limits set so low that hardly a tick was made ahead. Four faults were, and are fixed:
 
 - `waiting` no longer named a silent depot, since a tick that is not made leaves no candidate. It now names those for whose sake ticks are not made, even if nothing would come of those ticks.
 - With more than one shard, the ordinary rule for each depot's own ticks was not made in steps at all.
+- One rule that named the closed-ahead depot, or a stream that had ended, let the ticks run for all the other rules.
 - Under a manual clock that ran ahead of the time of day, one silent depot held a large program back. The present is now as far as most depots have closed.
 
 While a program of several stages is held back so, a tally node that restarts cannot confirm that it has all its answers, which a replacement of it waits for.

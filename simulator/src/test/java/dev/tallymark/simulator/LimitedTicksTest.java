@@ -114,7 +114,6 @@ class LimitedTicksTest {
   }
 
   @Test
-  @KnownBug("the state during the holiday")
   void aRuleThatNamesTheDepotDoesNotMakeTheTicksOfAnother() {
     String named =
         """
@@ -123,7 +122,23 @@ class LimitedTicksTest {
         shut(w) :- tick(1m, w), !{ scan{depot: "d002", at: t}, w <= t, t < w + 1m }.
         """;
     Deployment idle = fleet.deploy("idle", perDepot(50, 1, named));
-    fleet.close(4 * 24 * HOUR, "d002");
+    fleet.close(14 * 24 * HOUR, "d002");
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.settle();
+    fleet.tally("t0").call(node -> node.usage(idle, usage::add));
+    fleet.settle();
+
+    assertThat(fleet.tally("t0").node().suspended(idle)).isEmpty();
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes()).isLessThan(32 << 20);
+  }
+
+  /** Nothing tells such a close from that of a depot whose history has been loaded first. */
+  @Test
+  @KnownBug("the state during the holiday")
+  void norDoesACloseBeforeTheTimeOfDayUnderAManualClock() {
+    fleet.world.setWallMillis(365 * 24 * HOUR);
+    Deployment idle = fleet.deploy("idle", perDepot(50, 1, ""));
+    fleet.close(5 * 24 * HOUR, "d002");
     var usage = new ArrayList<Tally.Usage>();
     fleet.settle();
     fleet.tally("t0").call(node -> node.usage(idle, usage::add));
@@ -131,7 +146,7 @@ class LimitedTicksTest {
 
     assertThat(usage.getFirst().meters().orElseThrow().stateBytes())
         .as("the state during the holiday")
-        .isLessThan(32 << 20);
+        .isLessThan(20 << 20);
   }
 
   /** It has so many rows at d002, and at each other depot. */

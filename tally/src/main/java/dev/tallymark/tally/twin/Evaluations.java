@@ -214,9 +214,9 @@ final class Evaluations {
 
   /** The cuts for which each program has sent all that follows. */
   Mostly<StageCuts> finished() {
+    Stream<Long> unfinished = Stream.concat(awake.all(), uncut.stream());
     return inputs.with(
-        ProgramSet.of(
-            Stream.concat(awake.all(), Stream.concat(uncut.stream(), stepping.stream())).toList()),
+        ProgramSet.of(Stream.concat(unfinished, stepping.stream()).toList()),
         this::sentOnUnder);
   }
 

@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  * <p>That limit depends on the plan and the cut alone, and rises with the cut. So a stage never
  * counts on a tick that an earlier stage, at any shard, has not made.
  *
- * <p>Where each row waits for depots of its own, a holiday lets a few rows be decided far ahead,
+ * <p>Where rows or rules wait for different closes, a holiday lets a few rows be decided far ahead,
  * and the others pile up. So ticks beyond the time of day are made in steps, while the state is
  * small and few tuples have gone ahead to later stages. Those are told only of the closes whose
  * ticks have been made. The probes of {@code why} take no steps, since they must be complete beyond their progress.
@@ -63,7 +63,7 @@ final class TickLimit {
     this.clock = clock;
     this.closesByClock = closesByClock;
     closes = plan.ticks() ? closesAroundTicks(plan) : List.of();
-    boolean inSteps = closes.stream().anyMatch(TickLimit::variesByRow) && !isProbe(planned);
+    boolean inSteps = areUneven(closes) && !isProbe(planned);
     stepsAheadOfLaterStages = inSteps && passesTicksOn(plan);
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
@@ -82,7 +82,7 @@ final class TickLimit {
     if (closes.isEmpty()) {
       return cut;
     }
-    long limit = furthest(cut, true);
+    long limit = furthest(cut);
     if (stepMillis != Time.FOR_EVER && reached < limit) {
       long present = present(cut);
       long due = Math.max(reached, present);
@@ -95,7 +95,7 @@ final class TickLimit {
   /** Whether an engine that has finished a cut up to that horizon may take another step at once. */
   boolean hasStepLeft(Cut cut, long reached, Engine engine, TickYield passed) {
     return stepMillis != Time.FOR_EVER
-        && reached < Math.min(cut.horizon(), furthest(cut, true))
+        && reached < Math.min(cut.horizon(), furthest(cut))
         && hasRoom(present(cut), reached, engine, passed);
   }
 
@@ -106,7 +106,7 @@ final class TickLimit {
 
   /** Up to this time ticks are made at once, whatever they cost. */
   private long present(Cut cut) {
-    long present = Math.max(firstTick, Math.max(furthest(cut, false), clock.wallMillis()));
+    long present = Math.max(firstTick, Math.max(slowest(cut), clock.wallMillis()));
     // Under a manual clock, a few silent depots must not pass for the present (I5).
     return present < cut.horizon() && !closesByClock.getAsBoolean()
         ? Math.max(present, closedByMost(cut))
@@ -141,8 +141,8 @@ final class TickLimit {
    */
   Cut sentOnUnder(Cut finished, Engine engine, boolean atRest) {
     long made = engine.finished().map(Cut::horizon).orElse(Time.NEVER);
-    long sure = Math.max(made, furthest(finished, false));
-    long wanted = furthest(finished, true);
+    long sure = Math.max(made, slowest(finished));
+    long wanted = furthest(finished);
     if (sure >= wanted || (atRest && !awaitsTicks(engine, Math.min(wanted, finished.horizon())))) {
       return finished;
     }
@@ -155,7 +155,7 @@ final class TickLimit {
 
   /** The depots for whose sake ticks have not been made. No candidate shows that it waits. */
   List<Engine.Holdup> holdups(Cut cut) {
-    long limit = furthest(cut, true);
+    long limit = furthest(cut);
     List<Relation.Tick> ticks = ticksOf(plan);
     var holdups = new ArrayList<Engine.Holdup>();
     for (Wait.Close close : closes) {
@@ -187,6 +187,13 @@ final class TickLimit {
     return past == 0 ? from : Saturating.add(from, tick.period() - past);
   }
 
+  /** Whether some rows may be decided while others of the same tick wait. */
+  private static boolean areUneven(List<Wait.Close> closes) {
+    return closes.stream().anyMatch(TickLimit::variesByRow)
+        || closes.stream().map(close -> List.of(close.stream(), close.owners())).distinct().count()
+            > 1;
+  }
+
   private static boolean variesByRow(Wait.Close close) {
     return !(close.owners() instanceof Wait.Every
         || close.owners() instanceof Wait.One(Term.Symbol _));
@@ -207,13 +214,22 @@ final class TickLimit {
         .toList();
   }
 
-  /** The latest time through which a wait is met for some row, or else for every row. */
-  private long furthest(Cut cut, boolean forSomeRow) {
+  /** The latest time through which some wait is met for some row. */
+  private long furthest(Cut cut) {
     long furthest = Time.NEVER;
     for (Wait.Close close : closes) {
-      furthest = Math.max(furthest, furthest(close, cut, forSomeRow));
+      furthest = Math.max(furthest, metThrough(close, cut, true));
     }
     return furthest;
+  }
+
+  /** The time through which every wait is met for every row. No progress is later. */
+  private long slowest(Cut cut) {
+    long slowest = Time.FOR_EVER;
+    for (Wait.Close close : closes) {
+      slowest = Math.min(slowest, metThrough(close, cut, false));
+    }
+    return slowest;
   }
 
   /** The latest time through which over half of the open depots have closed an awaited stream. */
@@ -232,7 +248,7 @@ final class TickLimit {
     return latest;
   }
 
-  private long furthest(Wait.Close close, Cut cut, boolean forSomeRow) {
+  private long metThrough(Wait.Close close, Cut cut, boolean forSomeRow) {
     int stream = plan.schema().streamNumber(close.stream());
     return switch (close.owners()) {
       case Wait.Every _ -> cut.through(stream);
