@@ -22,10 +22,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.tally.replace.NewSource;
 
 /** A fleet that gets a new table every day does not wear out. */
 class ManyTablesTest {
   private static final long DAY = 24 * ScriptedFleet.HOUR;
+  private static final int DAYS = 120;
   private static final String LOCATED =
       """
       .decl located(at: time, region: symbol)
@@ -56,6 +62,65 @@ class ManyTablesTest {
       assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
     }
     assertThat(now("where").earlierRuns()).isEmpty();
+  }
+
+  /** Two relations change, some tables are overridden, and the rules are replaced in between. */
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a table", "a replacement", "a priority", "a restart"})
+  void aMixedHistoryIsDerivedAgainWhateverComesMeanwhile(String meanwhile) {
+    String rules = LOCATED.replace("region(d, r).", "region(d, r), route_stop(_, d), t > %d.");
+    assertThat(add("where", rules.formatted(0), StartPoint.BEGINNING).outcome())
+        .isEqualTo(Outcome.CHANGED);
+    Deployment program = now("where");
+    var expected = new ArrayList<List<Object>>();
+    boolean onRoute = true;
+    for (int day = 1; day <= DAYS; day++) {
+      if (day % 11 == 0) {
+        put("region", day * DAY, List.of("d000", "overridden " + day));
+      }
+      put(day, List.of());
+      if (day % 7 == 0) {
+        onRoute = !onRoute;
+        put("route_stop", day * DAY, List.of("r" + day, onRoute ? "d000" : "d001"));
+      }
+      if (day % 30 == 0) {
+        replace(rules.formatted(day), day * DAY);
+      }
+      fleet.scan("P", "d000", day * DAY + 1, "arrive");
+      fleet.close((day + 1) * DAY, "d000", "d001");
+      if (onRoute) {
+        expected.add(List.of(day * DAY + 1, "region " + day));
+      }
+    }
+    fleet.world.run(20_000);
+    assertThat(fleet.answers("t0", program)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(now("where").history()).hasSizeLessThan(DAYS);
+
+    fleet.wipeAndStart("t0");
+    fleet.wipeAndStart("t1");
+    for (int round = 0; round < 12; round++) {
+      fleet.world.run(1_500);
+      long at = (DAYS + 2L + round) * DAY;
+      switch (meanwhile) {
+        case "a table" -> put("region", at, List.of("d000", "later " + round));
+        case "a replacement" -> replace(rules.formatted(DAYS + round), at);
+        case "a priority" ->
+            fleet.catalog.apply(
+                new Change.SetPriority(
+                    now("where").id(), Lane.BY_PRIORITY.get(round % 3), Optional.empty()));
+        case "a restart" -> {
+          fleet.tally("t" + round % 2).powerCut();
+          fleet.tally("t" + round % 2).start();
+        }
+        default -> {}
+      }
+    }
+    fleet.world.run(180_000);
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.answers(node, program)).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(fleet.progressOf(node, program)).isEqualTo((DAYS + 1) * DAY);
+      assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
+    }
   }
 
   @Test
@@ -145,9 +210,33 @@ class ManyTablesTest {
   private ReplaceOutcome put(int day, List<byte[]> filler) {
     var rows = new ArrayList<>(filler);
     rows.add(Values.encode(List.of("d000", "region " + day)));
+    return put(StaticTable.Rows.of("region", rows), day * DAY);
+  }
+
+  private void put(String relation, long at, List<Object> row) {
+    put(StaticTable.Rows.of(relation, List.of(Values.encode(row))), at);
+  }
+
+  private void replace(String source, long at) {
     var request =
-        new NewTable(
-            StaticTable.Rows.of("region", rows), OptionalLong.of(day * DAY), "admin", day, false);
+        new NewSource(
+            "where",
+            now("where").origin(),
+            source,
+            0,
+            LocalWork.AT_DEPOTS,
+            OptionalLong.of(at),
+            "admin",
+            0);
+    var outcomes = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcomes::add));
+    fleet.world.runUntil(() -> !outcomes.isEmpty(), 20_000);
+  }
+
+  private ReplaceOutcome put(StaticTable.Rows rows, long at) {
+    var request = new NewTable(rows, OptionalLong.of(at), "admin", at / DAY, false);
     var outcomes = new ArrayList<ReplaceOutcome>();
     fleet
         .tally("t0")

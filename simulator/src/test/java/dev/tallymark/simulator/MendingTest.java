@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither member of a site has a whole store, but between them they may have every entry. */
 class MendingTest {
@@ -46,6 +48,53 @@ class MendingTest {
     condemn("d000-b", key -> !entry(3).test(key));
 
     expectEveryFact();
+  }
+
+  @Test
+  @KnownBug("the health of a site that has every entry")
+  void twoStoresThatDoNotKnowWhereTheyEndedMendEachOtherToo() {
+    scanAll();
+    byte[] head = Space.LOG.key().octet(0).toBytes();
+    site("d000").forEach(node -> condemn(node, key -> Arrays.equals(key, head)));
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.world.run(30_000);
+
+    assertThat(fleet.member("d000-a").node().health())
+        .as("the health of a site that has every entry")
+        .isEqualTo(new Health.Serving());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 50, 100, 150, 250, 400})
+  void powerCutsInTheMiddleOfItLoseNothing(int millis) {
+    scanAll();
+    condemn("d000-a", entry(3).or(entry(15)));
+    condemn("d000-b", entry(9));
+    for (int round = 1; round <= 4; round++) {
+      site("d000").forEach(node -> fleet.member(node).start());
+      fleet.world.run((long) round * millis);
+      site("d000").forEach(node -> fleet.member(node).powerCut());
+    }
+
+    expectEveryFact();
+  }
+
+  @Test
+  void aMendedLogThatIsDamagedAgainIsMendedAgain() {
+    scanAll();
+    condemn("d000-a", entry(3));
+    condemn("d000-b", entry(9));
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.settle();
+    fleet.scan("later", "d000", 11 * HOUR, "delivered");
+    condemn("d000-a", entry(4));
+    condemn("d000-b", entry(fleet.member("d000-b").node().log().length() - 1));
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.settle();
+    long length = fleet.member("d000-a").node().log().length();
+    fleet.scan("later", "d000", 11 * HOUR, "delivered");
+
+    assertThat(fleet.member("d000-a").node().log().length()).as("a retry").isEqualTo(length);
   }
 
   @Test

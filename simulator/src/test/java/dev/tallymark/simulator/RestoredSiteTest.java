@@ -10,7 +10,10 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -22,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredSiteTest {
   private static final List<String> TALLIES = List.of("t0", "t1");
 
-  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+  private ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
   private final Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
 
   @ParameterizedTest
@@ -84,6 +87,31 @@ class RestoredSiteTest {
     site("d000").forEach(member -> fleet.member(member).powerCut());
     site("d000").forEach(member -> fleet.member(member).start());
     fleet.settle();
+    assertThat(health("d000-a")).isEqualTo(new Health.Serving());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "closed ahead", "closed for ever", "with a twin lost"})
+  void aWholeBackupServesBesideSeveralLanesAndShards(String how) {
+    fleet = new ScriptedFleet(2, 4, 2);
+    for (Lane lane : Lane.BY_PRIORITY) {
+      var add = new Change.AddProgram(lane.word(), ScriptedFleet.example("missing"), 0, true);
+      fleet.catalog.apply(add.with(add.options().withPriority(lane)));
+    }
+    FakeDisk.Copy backup = backUp();
+    switch (how) {
+      case "closed ahead" -> fleet.closeAhead(50 * HOUR, "d000");
+      case "closed for ever" -> fleet.close(Time.FOR_EVER, "d000");
+      case "with a twin lost" -> fleet.tally("t1").crash();
+      default -> {}
+    }
+    if (how.startsWith("closed")) {
+      fleet.world.run(120_000);
+      backup = fleet.member("d000-b").disk().copy();
+    }
+    restore(backup, "d000-a");
+    fleet.world.run(120_000);
+
     assertThat(health("d000-a")).isEqualTo(new Health.Serving());
   }
 

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -47,6 +49,17 @@ final class LoggedWrites {
   private final Map<ByteBuffer, Long> lastPuts = new HashMap<>();
 
   void read(Path file) {
+    forEachWrite(file, this::note);
+  }
+
+  /** The number of the last write in one log that passes its checksum, or 0. */
+  static long lastWriteIn(Path file) {
+    var last = new AtomicLong();
+    forEachWrite(file, write -> last.accumulateAndGet(numberOf(putsOf(write)), Math::max));
+    return last.get();
+  }
+
+  private static void forEachWrite(Path file, Consumer<Write> action) {
     var fragments = new ArrayList<Fragment>();
     long size = file.toFile().length();
     for (long start = 0; start < size; start += BLOCK_BYTES) {
@@ -71,7 +84,7 @@ final class LoggedWrites {
         if (begins || !fragments.isEmpty()) {
           fragments.add(new Fragment(start + at + HEADER_BYTES, length));
           if (type == WHOLE || type == LAST) {
-            note(new Write(file, List.copyOf(fragments)));
+            action.accept(new Write(file, List.copyOf(fragments)));
             fragments.clear();
           }
         }
@@ -111,12 +124,15 @@ final class LoggedWrites {
 
   private void note(Write write) {
     Map<ByteBuffer, byte[]> puts = putsOf(write);
-    long number =
-        puts.keySet().stream().mapToLong(key -> WriteCounter.numberOf(key.array())).max().orElse(0);
+    long number = numberOf(puts);
     if (number > 0) {
       writes.put(number, write);
       puts.keySet().forEach(key -> lastPuts.merge(key, number, Math::max));
     }
+  }
+
+  private static long numberOf(Map<ByteBuffer, byte[]> puts) {
+    return puts.keySet().stream().mapToLong(key -> WriteCounter.numberOf(key.array())).max().orElse(0);
   }
 
   private static Map<ByteBuffer, byte[]> putsOf(Write write) {

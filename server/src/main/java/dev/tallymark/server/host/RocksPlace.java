@@ -90,16 +90,27 @@ public record RocksPlace(
     }
     try (RocksStore read = RocksStore.openToRead(store, settings, options)) {
       read.requireNoHole();
-      if (read.lastWrite() < synced.orElse(0)) {
+      long expected = synced.isPresent() ? synced.getAsLong() : lastLoggedWrite(store);
+      if (read.lastWrite() < expected) {
         throw new Failure(
             Failure.Kind.CORRUPT,
-            "the store ends at write %d, although %d had been synced"
-                .formatted(read.lastWrite(), synced.orElse(0)));
+            "the store ends at write %d, although it has had write %d"
+                .formatted(read.lastWrite(), expected));
       }
       if (everyBlock) {
         read.verify();
       }
     }
+  }
+
+  /** A damaged header can pass for the end of its file, but good records then follow it. */
+  private static long lastLoggedWrite(Path store) throws IOException {
+    return namesIn(store).stream()
+        .filter(name -> name.endsWith(".log") || name.endsWith(".log" + RecordHeaders.UNCUT))
+        .map(store::resolve)
+        .mapToLong(LoggedWrites::lastWriteIn)
+        .max()
+        .orElse(0);
   }
 
   /** Throws unless every block can be read, and nothing that was synced is missing. */
@@ -130,22 +141,44 @@ public record RocksPlace(
       if (failure.kind() == Failure.Kind.FULL) {
         throw failure;
       }
-      requireWritable();
-      return failure.kind() == Failure.Kind.CORRUPT
-          ? Store.Condition.DAMAGED
-          : Store.Condition.UNREADABLE;
+      requireWorkingDisk();
+      if (failure.kind() == Failure.Kind.CORRUPT) {
+        return Store.Condition.DAMAGED;
+      }
+      if (hasNoReadableFile()) {
+        throw failure; // a bad sector does not take every file
+      }
+      return Store.Condition.UNREADABLE;
     }
   }
 
   /** While the whole disk is away, nothing that it says counts against the store. */
-  private void requireWritable() {
+  private void requireWorkingDisk() {
     Path trial = data.resolve("write-test");
     try {
       Files.write(trial, new byte[1]);
       sync(trial);
+      var _ = Files.readAllBytes(trial);
       Files.delete(trial);
     } catch (IOException e) {
       throw RocksStore.failure(e);
+    }
+  }
+
+  private boolean hasNoReadableFile() {
+    Path store = data.resolve("store");
+    try {
+      return namesIn(store).stream().map(store::resolve).noneMatch(RocksPlace::givesAByte);
+    } catch (IOException _) {
+      return false; // the bad sector may be the directory's own
+    }
+  }
+
+  private static boolean givesAByte(Path file) {
+    try (var content = Files.newInputStream(file)) {
+      return content.read() >= 0;
+    } catch (IOException _) {
+      return false;
     }
   }
 

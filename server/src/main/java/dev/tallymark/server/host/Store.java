@@ -24,7 +24,7 @@ public interface Store extends AutoCloseable {
   enum Condition {
     SOUND,
     DAMAGED,
-    /** The device fails a read, although it takes writes. */
+    /** The device fails a read, although it takes writes and serves other reads. */
     UNREADABLE
   }
 

@@ -74,6 +74,32 @@ class PassingErrorsTest {
     assertThat(condemnation.isDeserved(DEVICE)).isTrue();
   }
 
+  @Test
+  void oneUnreadableFileCountsAgainstAStoreButADiskThatReadsNothingDoesNot() throws IOException {
+    var place = new RocksPlace(data, RocksSettings.DEPOT);
+    place.open().close();
+    Path store = data.resolve("store");
+    makeUnreadable(store.resolve(SyncMark.FILE));
+    assertThat(place.examine()).isEqualTo(Store.Condition.UNREADABLE);
+
+    for (String name : RocksPlace.namesIn(store)) {
+      if (Files.isRegularFile(store.resolve(name))) {
+        makeUnreadable(store.resolve(name));
+      }
+    }
+    var condemnation = new Condemnation(place, now::get);
+    for (int time = 0; time < 3; time++) {
+      assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+      now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+    }
+  }
+
+  /** Linux answers a read of a process's address 0 with an error of the device. */
+  private static void makeUnreadable(Path file) throws IOException {
+    Files.delete(file);
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+  }
+
   private Condemnation scripted() {
     return new Condemnation(
         new Store.Place() {

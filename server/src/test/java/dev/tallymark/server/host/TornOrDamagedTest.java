@@ -14,11 +14,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A write-ahead log may lose anything that was not synced, and nothing that was. */
 class TornOrDamagedTest {
   private static final int SYNCED_WRITES = 100;
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int HEADER_BYTES = 7;
 
   enum Harm {
     WRONG_BIT,
@@ -102,6 +105,19 @@ class TornOrDamagedTest {
     assertDamaged();
     Files.write(log, Harm.CUT.at(syncedBytes + 10, whole));
     place.open().close();
+  }
+
+  /** RocksDB takes each of these for the end of the file, though good records follow. */
+  @ParameterizedTest
+  @CsvSource({"5, 64", "6, 4"})
+  void norAWrongBitInTheHeaderOfARecord(int offset, int bit) throws IOException {
+    Files.delete(data.resolve("store").resolve(SyncMark.FILE));
+    int lastBlock = whole.length / BLOCK_BYTES * BLOCK_BYTES;
+    int firstLength = (whole[lastBlock + 4] & 0xff) | (whole[lastBlock + 5] & 0xff) << 8;
+    whole[lastBlock + HEADER_BYTES + firstLength + offset] ^= (byte) bit;
+    Files.write(log, Arrays.copyOf(whole, lastBlock + 8_000));
+    assertDamaged();
+    assertDamaged();
   }
 
   @Test

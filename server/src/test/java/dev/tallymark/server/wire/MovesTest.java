@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
+import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Waits;
 import java.io.IOException;
@@ -91,6 +92,21 @@ class MovesTest {
     until(() -> old.send("b", 2) && old.retired.get());
 
     assertThat(oldPartner.inbox).isEmpty();
+  }
+
+  @Test
+  @KnownBug("what the old partner heard")
+  void norDoThoseOfTwoMembersThatWereMovedAtOnce() throws Exception {
+    Map<String, Long> bothMoved = Map.of("a", 5L, "b", 5L);
+    var partner = new Machine("b", bothMoved, new ConcurrentHashMap<>());
+    var moved = new Machine("a", bothMoved, new ConcurrentHashMap<>());
+    until(() -> moved.send("b", 1) && !partner.inbox.isEmpty());
+
+    var oldPartner = new Machine("b", BEFORE, new ConcurrentHashMap<>());
+    var old = new Machine("a", BEFORE, new ConcurrentHashMap<>());
+    until(() -> old.send("b", 2) && (old.retired.get() || !oldPartner.inbox.isEmpty()));
+
+    assertThat(oldPartner.inbox).as("what the old partner heard").isEmpty();
   }
 
   @Test
