@@ -12,3 +12,5 @@ with any earlier time (`Moves`). A new member is filled from its partner, so the
 **Cost.** A moved node's greeting has one more number. A node that cannot write that small file does not hear the moved node until it can.
 
 **What cannot be known.** If both members are replaced at once from a backup, neither old machine has met a new one. Cut off together, they are a site whose line is down, which must serve. They stop when they reach a tally node.
+
+**Attempts to break it.** Reading the greeting with TLS, a move back to the first machine and a reused data directory showed no fault. The case above is `MovesTest.norDoThoseOfTwoMembersThatWereMovedAtOnce`, a known bug.

@@ -15,3 +15,7 @@ A resume goes on until every run of the program has the quotas that were asked f
 
 ## What it cost
 Without a quorum, a call that would have changed nothing gets 503, and so does a program with a mistake in it. A new table takes one more read of the catalog.
+
+## Attempts to break it
+We read every other call that changes the catalog: tokens, caps, retention, placement, membership and the schema. Each confirms only what the catalog has said.
+A draft's analysis and trial, which change nothing, still go by the node's own schema while it is cut off.

@@ -20,3 +20,7 @@ The numbers in a stored list of versions may have gaps, which an older build wou
 
 One limit remains. All of the catalog must fit one message and every depot's memory, so the sources of replaced versions cannot be kept without bound.
 If they and the running programs exceed 11 Mi characters, and every tally node then loses its disk, the answers of the forgotten versions are announced as expired although their facts are kept.
+
+## Attempts to break it
+A history of 120 days, with two relations, overridden tables, tables at the same time and replacements in between, was derived again while tables, replacements, changes of priority or power cuts came.
+The answers were right each time (`ManyTablesTest.aMixedHistoryIsDerivedAgainWhateverComesMeanwhile`).

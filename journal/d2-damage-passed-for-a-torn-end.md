@@ -12,3 +12,7 @@ A store with no such file, as an earlier build left it, may be cut short but may
 
 **Cost.** Each commit makes two syncs, one after the other, of which the second overwrites 16 bytes in place. A start replays the write-ahead log twice.
 A copy of the files of a running node may now count as damaged, so use `tallymark backup`.
+
+**Attempts to break it.** In a store with no `SYNCED`, as every store is at its upgrade, one wrong bit in the length or the type of a record still passed for the end of the log, and the writes after it were deleted.
+Such a store now counts as damaged if its logs have a good write beyond the one at which it ends, which costs one more reading of them. `TornOrDamagedTest.norAWrongBitInTheHeaderOfARecord` shows it.
+Without the mark, a log that has lost its very end still cannot be told from a torn one.

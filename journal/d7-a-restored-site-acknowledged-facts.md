@@ -13,3 +13,5 @@ lane in use must open a flow without naming a point that the log lacks. An owner
 
 **What no check can show.** Facts that no tally node had heard of before both disks were lost. And disks that are both put back behind the product's back, with no `restore`, have no mark.
 To its nodes such a site is one that restarted while its line was down, which must serve. `RestoredSiteTest` has that case as a known bug.
+
+**Attempts to break it.** A whole backup was restored beside three lanes and two shards: of an open depot, of one that had closed ahead or for ever, and with a twin lost. Each served (`RestoredSiteTest`).

@@ -15,3 +15,6 @@ The runbook now restores the catalog's backup before any tally node starts. That
 
 **Not fixed.** Once the tally nodes have started on empty disks, a backup of the catalog is older than what the depots hold, and `restore` says so. Letting it win would bring back revoked tokens and old pairs,
 and the depots would refuse its programs, whose ids they have passed. Those programs must be added again.
+
+**Attempts to break it.** We looked again for a way to let the catalog's backup count after a start on empty disks. Its programs could be added again only if the catalog knew which of them it had never had, and which had been removed.
+The leap leaves no record of the version that it began at, and the fleet's own changes follow at once. So that needs a new item in the catalog and a merge of two histories. It was not built.

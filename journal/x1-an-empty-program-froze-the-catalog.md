@@ -18,3 +18,6 @@ The leader still confirmed each change, with news from its own stuck copy.
 
 ## What it cost
 Nothing.
+
+## Attempts to break it
+We read the ways in which a copy can refuse news, and in which a caller can be told of success. We found none that is left, apart from the open part of [D12](d12-lost-changes-forked-the-catalog.md).

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Replacements;
@@ -24,9 +27,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.tally.replace.NewSource;
 
 /** A fleet that gets a new table every day does not wear out. */
 class ManyTablesTest {

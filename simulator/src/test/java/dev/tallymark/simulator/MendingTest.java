@@ -4,6 +4,9 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
@@ -11,6 +14,7 @@ import dev.tallymark.node.fleet.Deployment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither member of a site has a whole store, but between them they may have every entry. */
 class MendingTest {
   private static final int SCANS = 20;
+  private static final Predicate<byte[]> HEAD =
+      key -> Arrays.equals(key, Space.LOG.key().octet(0).toBytes());
 
   private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
   private final Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
@@ -50,18 +56,37 @@ class MendingTest {
     expectEveryFact();
   }
 
-  @Test
-  @KnownBug("the health of a site that has every entry")
-  void twoStoresThatDoNotKnowWhereTheyEndedMendEachOtherToo() {
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void twoStoresThatDoNotKnowWhereTheyEndedAreMendedOnlyWithConsent(String node) {
     scanAll();
-    byte[] head = Space.LOG.key().octet(0).toBytes();
-    site("d000").forEach(node -> condemn(node, key -> Arrays.equals(key, head)));
-    site("d000").forEach(node -> fleet.member(node).start());
-    fleet.world.run(30_000);
+    condemn("d000-a", HEAD.or(entry(3)).or(entry(15)));
+    condemn("d000-b", HEAD.or(entry(9)));
+    expectStopped();
 
-    assertThat(fleet.member("d000-a").node().health())
-        .as("the health of a site that has every entry")
-        .isEqualTo(new Health.Serving());
+    site("d000").forEach(member -> fleet.member(member).crash());
+    consentAt(node);
+    expectEveryFact();
+  }
+
+  @Test
+  void consentDoesNotLetASiteGoOnWithoutAnEntryThatATwinHasSeen() {
+    scanAll();
+    fleet.settle();
+    site("d000").forEach(node -> condemn(node, HEAD.or(entry(9))));
+    consentAt("d000-a");
+
+    expectStopped();
+  }
+
+  @Test
+  void consentHoldsOnlyOnce() {
+    scanAll();
+    site("d000").forEach(node -> condemn(node, HEAD));
+    consentAt("d000-a");
+    expectEveryFact();
+
+    assertThat(fleet.member("d000-a").disk().items()).doesNotContainKey(consent().key());
   }
 
   @ParameterizedTest
@@ -144,6 +169,16 @@ class MendingTest {
   private void condemn(String node, Predicate<byte[]> unreadable) {
     fleet.member(node).disk().keepAsDamaged(unreadable);
     fleet.member(node).wipe();
+  }
+
+  private void consentAt(String node) {
+    var items = new TreeMap<>(fleet.member(node).disk().items());
+    items.put(consent().key(), consent().value());
+    fleet.member(node).restore(new FakeDisk.Copy(items));
+  }
+
+  private static Batch.Put consent() {
+    return (Batch.Put) SiteBackup.restoringFromDamagedStores().edits().getFirst();
   }
 
   private static Predicate<byte[]> entry(long position) {

@@ -8,14 +8,19 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
+import dev.tallymark.server.host.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code tallymark restore}. A site goes on from a backup only once the tally nodes confirm it. */
 @Command(
@@ -29,12 +34,16 @@ public final class RestoreCommand extends FleetCommand {
       description = "A member of the site that was backed up, or a tally node for the catalog.")
   private String name;
 
+  @Option(names = "--from", paramLabel = "DIR", description = "What `backup` wrote.")
+  private @Nullable Path from;
+
   @Option(
-      names = "--from",
-      required = true,
-      paramLabel = "DIR",
-      description = "What `backup` wrote.")
-  private Path from;
+      names = "--from-damaged",
+      description =
+          "In place of a backup, takes all that the site's damaged stores still have. Its last facts may be missing.")
+  private boolean fromDamaged;
+
+  @Spec private CommandSpec spec;
 
   @Option(
       names = "--replace",
@@ -43,6 +52,49 @@ public final class RestoreCommand extends FleetCommand {
 
   @Override
   void run(FleetDir dir) throws IOException {
+    if (fromDamaged == (from != null)) {
+      throw new ParameterException(spec.commandLine(), "Give either --from or --from-damaged.");
+    }
+    if (from == null) {
+      restoreFromDamagedStores(dir);
+    } else {
+      restore(dir, from);
+    }
+  }
+
+  private void restoreFromDamagedStores(FleetDir dir) throws IOException {
+    if (dir.config().process(name).depot().isEmpty()) {
+      throw new BadConfig(name + " is no node of a depot.");
+    }
+    var place = new RocksPlace(Share.remembered(dir).dataOf(dir, name), RocksSettings.DEPOT);
+    try (var _ = Folders.lock(dir.run("commands.lock"))) {
+      requireStopped(dir);
+      if (!Files.isDirectory(Backup.storeIn(place.data()))
+          || place.damagedDirectories().isEmpty()) {
+        throw new BadConfig(name + " has set no damaged store aside. Start it, and let it try.");
+      }
+      try (Store store = place.openToRead()) {
+        if (SiteBackup.isWhole(store::get)) {
+          throw new BadConfig(name + " has a whole log, so there is nothing to restore.");
+        }
+      }
+      place.amend(_ -> SiteBackup.restoringFromDamagedStores());
+    } catch (Disk.Failure failure) {
+      throw new BadConfig("Nothing was restored: " + failure.getMessage());
+    }
+    System.out.printf(
+        "Now start %s and every other node of its site. It takes all that they can still read.%n"
+            + "The site takes nothing until the tally nodes confirm that this is all that they have seen.%n",
+        name);
+  }
+
+  private void requireStopped(FleetDir dir) throws IOException {
+    if (new Presence(dir, name).isRunning()) {
+      throw new BadConfig(name + " is running. Stop it first.");
+    }
+  }
+
+  private void restore(FleetDir dir, Path from) throws IOException {
     FleetConfig config = dir.config();
     Backup backup = Backup.read(from, config);
     if (!backup.depot().equals(config.process(name).depot())) {
@@ -52,15 +104,13 @@ public final class RestoreCommand extends FleetCommand {
     Path data = Share.remembered(dir).dataOf(dir, name);
     // The lock keeps `up` from starting the node meanwhile.
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
-      if (new Presence(dir, name).isRunning()) {
-        throw new BadConfig(name + " is running. Stop it first.");
-      }
+      requireStopped(dir);
       if (Files.exists(Backup.storeIn(data)) && !replace) {
         throw new BadConfig(
             name
                 + " has a store, which may be newer than the backup. Add --replace to move it aside.");
       }
-      install(backup, data);
+      install(backup, from, data);
     }
     System.out.printf(
         "Restored %s to %s, as it was at %s. Now start the node.%n",
@@ -72,7 +122,7 @@ public final class RestoreCommand extends FleetCommand {
   }
 
   /** The node never sees half a store, wherever this is cut short. */
-  private void install(Backup backup, Path data) throws IOException {
+  private static void install(Backup backup, Path from, Path data) throws IOException {
     Path draft = data.resolve("restore-under-way");
     Folders.delete(draft);
     Backup.copyStore(from, draft);

@@ -7,6 +7,7 @@ import static dev.tallymark.cli.cluster.Shell.tallymark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.server.Json;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -144,6 +145,39 @@ class BackupIT {
       succeed(tallymark("up", "--dir", cluster.dir()));
 
       assertThat(site.getFirst().insist("GET", "/v1/facts/scan", "").is(200).text())
+          .contains("Kept");
+    }
+  }
+
+  @Test
+  void twoStoresThatHaveLostTheirLastWritesAreRestoredFromWhatIsLeft() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      List<Node> site = Stream.of("d000-a", "d000-b").map(cluster::node).toList();
+      Object[] restore = {"restore", "--dir", cluster.dir(), "d000-a", "--from-damaged"};
+      site.getFirst().insist("POST", "/v1/facts/scan", scan("Kept", "d000", 1)).is(200);
+      expectRefusal("is running", restore);
+      for (Node node : site) {
+        node.kill();
+      }
+      expectRefusal("no damaged store", restore);
+      for (Node node : site) {
+        // Its mark says that it had synced more writes than it has.
+        long lost = 1_000_000;
+        byte[] mark = ByteBuffer.allocate(2 * Long.BYTES).putLong(lost).putLong(~lost).array();
+        Files.write(node.data().resolve("store/SYNCED"), mark);
+        node.start();
+      }
+      Shell.eventually(
+          "a site that says it is lost",
+          () ->
+              site.stream().allMatch(Node::listens)
+                  && site.getFirst().get("/v1/health").text().contains("every copy is lost"));
+
+      site.getFirst().kill();
+      succeed(tallymark(restore));
+      succeed(tallymark("up", "--dir", cluster.dir()));
+
+      assertThat(site.getLast().insist("GET", "/v1/facts/scan", "").is(200).text())
           .contains("Kept");
     }
   }

@@ -5,11 +5,15 @@ import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.LogRemnants;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
+import dev.tallymark.node.Space;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Puts a log together again at a site where neither member has a whole one.
@@ -18,9 +22,15 @@ import java.util.OptionalLong;
  * entry from that store or from any node of the site, until the digest shows that it has that very
  * log again. The result counts as a restored copy, which the tally nodes must confirm.
  *
+ * <p>If the damage hides where the log ended, it goes on only with the operator's consent, and then
+ * takes entries until no node of the site has another.
+ *
  * <p>A member with a whole log never answers, so that its partner is refilled in the usual way.
  */
 final class Mending {
+  /** Present while the operator consents to a log whose end is not known. */
+  static final byte[] CONSENT = Space.PAIR.key().octet(2).toBytes();
+
   private final Self self;
   private final Peers peers;
 
@@ -35,10 +45,16 @@ final class Mending {
   /** The claim of a backup that was restored into a spare. */
   private Optional<Claim> sparesClaim = Optional.empty();
 
+  private boolean hasConsent;
+
+  /** The nodes that have nothing to add to what it has reached. */
+  private final Set<String> exhausted = new HashSet<>();
+
   Mending(Self self, Peers peers, Runnable beforeChange) {
     this.self = self;
     this.peers = peers;
     this.beforeChange = beforeChange;
+    hasConsent = self.host.disk().get(CONSENT) != null;
   }
 
   /** {@code lost} says that the owner has found no whole log in the pair. */
@@ -78,7 +94,7 @@ final class Mending {
     }
     sparesClaim = offer.claim().filter(claim -> claim.log() == logName()).or(() -> sparesClaim);
     Optional<Claim> goal = goal();
-    if (goal.isPresent() && advanceTowards(goal.get(), offer)) {
+    if (goal.isPresent() ? advanceTowards(goal.get(), offer) : advanceBlindly(from, offer)) {
       if (isNeeded()) {
         want(self.partner(), remnants().after(reached(), reached().position() + 1).isEmpty());
       }
@@ -95,16 +111,38 @@ final class Mending {
     sparesClaim = Optional.empty();
     if (hasWholeLog()) {
       self.host.disk().supersedeDamagedStores();
+      if (hasConsent) {
+        hasConsent = false;
+        self.host.disk().write(new Batch().delete(CONSENT));
+      }
     }
   }
 
   /** Returns whether anything has changed. */
   private boolean advanceTowards(Claim goal, Message.Offer offer) {
-    Point at = reached();
     long end = goal.end().position();
-    if (at.position() >= end) {
-      return finish(goal);
+    return reached().position() >= end ? finish(goal) : take(offer, end);
+  }
+
+  /** The same, with no claim to go by. */
+  private boolean advanceBlindly(String from, Message.Offer offer) {
+    if (!hasConsent) {
+      return false;
     }
+    if (take(offer, Long.MAX_VALUE)) {
+      exhausted.clear();
+      return true;
+    }
+    exhausted.add(from);
+    // An empty log would pass for that of a quiet depot.
+    return reached().position() > 0
+        && peers.all().stream().allMatch(peer -> exhausted.contains(peer.name))
+        && finish(new Claim(logName(), true, SiteBackup.WEAKEST_TERM, reached()));
+  }
+
+  /** Takes the next entries before a position, from its own stores or else from the offer. */
+  private boolean take(Message.Offer offer, long end) {
+    Point at = reached();
     List<Entry> own = remnants().after(at, end);
     List<Entry> entries = own.isEmpty() ? offer.entries() : own;
     Optional<Base> base =

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What taking and restoring a backup must know of a store of a site's node. */
 public final class SiteBackup {
   /** Any member that was ever whole has at least as strong a claim. */
-  private static final long WEAKEST_TERM = 1;
+  static final long WEAKEST_TERM = 1;
 
   private SiteBackup() {}
 
@@ -33,6 +33,19 @@ public final class SiteBackup {
         .filter(standing -> standing.synced() == 0 && standing.registered())
         .ifPresent(spare -> batch.put(Standing.KEY, spare.syncedIn(WEAKEST_TERM).encode()));
     return batch;
+  }
+
+  /** Whether this store, which is read by key, has all of the depot's log as it once was. */
+  public static boolean isWhole(Function<byte[], byte @Nullable []> store) {
+    return standingIn(store).filter(it -> it.synced() > 0 && it.registered()).isPresent();
+  }
+
+  /**
+   * What to write into a member's store, so that it takes all that the site's damaged stores still
+   * have for a backup, although they do not say where the log ended.
+   */
+  public static Batch restoringFromDamagedStores() {
+    return new Batch().put(Mending.CONSENT, new byte[0]);
   }
 
   private static Optional<Standing> standingIn(Function<byte[], byte @Nullable []> store) {

@@ -132,7 +132,10 @@ final class LoggedWrites {
   }
 
   private static long numberOf(Map<ByteBuffer, byte[]> puts) {
-    return puts.keySet().stream().mapToLong(key -> WriteCounter.numberOf(key.array())).max().orElse(0);
+    return puts.keySet().stream()
+        .mapToLong(key -> WriteCounter.numberOf(key.array()))
+        .max()
+        .orElse(0);
   }
 
   private static Map<ByteBuffer, byte[]> putsOf(Write write) {

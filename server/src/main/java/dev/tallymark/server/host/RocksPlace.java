@@ -48,11 +48,7 @@ public record RocksPlace(
       keepPrivate(data);
       requireWhole(store, false);
       RecordHeaders.dropUncut(store);
-      damaged =
-          namesIn(data).stream()
-              .filter(name -> name.startsWith(DamagedDirectory.PREFIX))
-              .map(data.toAbsolutePath()::resolve)
-              .toList();
+      damaged = damagedDirectories();
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
@@ -67,6 +63,14 @@ public record RocksPlace(
       opened.close();
       throw refusal;
     }
+  }
+
+  /** The stores that have been set aside here. */
+  public List<Path> damagedDirectories() throws IOException {
+    return namesIn(data).stream()
+        .filter(name -> name.startsWith(DamagedDirectory.PREFIX))
+        .map(data.toAbsolutePath()::resolve)
+        .toList();
   }
 
   /**

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
-import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.Budget;
+import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.Waits;
 import java.io.IOException;
 import java.util.ArrayList;
