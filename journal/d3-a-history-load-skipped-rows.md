@@ -9,3 +9,5 @@
 **Tests.** `IngestTest`.
 
 **Cost.** A load that is run again sends every row again, and exits with 5 if some have expired meanwhile. A `.gz` file with padding at its end is refused.
+
+**Attempts to break it.** By reading only: a second run after the hand-over, a file that ends within a member's header, and batches that shrink around a late row. Nothing was found.

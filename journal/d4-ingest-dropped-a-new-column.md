@@ -9,3 +9,5 @@
 **Tests.** `IngestTest`.
 
 **Cost.** A CSV file with a column that the schema lacks cannot be sent while no depot that the command knows can reach the catalog, or to a depot of an older build. It exits with 3.
+
+**Attempts to break it.** By reading only: a history load, standard input and JSON lines, which go to the depot unchanged. Nothing was found.

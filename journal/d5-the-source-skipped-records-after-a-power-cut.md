@@ -8,4 +8,7 @@
 
 **Tests.** `KafkaLossIT`.
 
-**Cost.** A first start on a topic whose early records are gone needs the group's offsets to be set. An offset that an older build committed has no epoch until the next record. A topic that is deleted while the source is down takes its offsets with it, so that cannot be told from a new topic.
+**Cost.** A first start on a topic whose early records are gone needs the group's offsets to be set. An offset that an older build committed has no epoch until the next record.
+
+**Attempts to break it.** A topic that was deleted and made again while the source was down passed for a new one, since Kafka deletes the offsets with it. The source now keeps each topic's id in the topic `tallymark-sources`, and stops at another id until the offsets are reset (`KafkaLossIT`). That costs one small topic, and a source that Kafka does not allow to use it stops at its start. The first start of this build believes the topic that it finds. Still open, as a known bug in `KafkaLossIT`: a Kafka that loses that topic too looks like a new one. To tell needs a store outside Kafka, which the source does not have.
+A log was also cut back three times under one source that kept running, twice while it was paused and once to nothing, and it read every new record. Several brokers were not tried.

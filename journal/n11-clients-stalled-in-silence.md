@@ -9,3 +9,5 @@
 **Tests.** `ClientFaultsTest`, `SinksTest`, `PartialResultsIT` and `IngestTest`.
 
 **Cost.** A subscription with no news for 10 s has one more connection. Python and the PostgreSQL sink can move from a quiet node to one that is cut off, which delays the next answer by some seconds.
+
+**Attempts to break it.** A table or a program cannot be split, and still had 10 s for each try, so on a slow line it never got through. Now each try that times out gives the next three times as long, up to a second more for each 4,000 characters (`ClientFaultsTest`). So a second node that hangs is left later. The whole call still ends at its own limit, which `--timeout` raises.

@@ -9,3 +9,6 @@
 **Tests.** `CursorsIT`, `PartialResultsIT`, `ClientFaultsTest` and `SinksTest`.
 
 **Cost.** Cursors are about 9 characters longer, and seal ids 7. Those of older builds name no fleet, and are still believed. A sink that was down for longer than answers are kept needs an operator.
+
+**Attempts to break it.** `ask` still exited with 0 when expired facts had narrowed a question that had a `--start` or `--since`. `programs compare` never said so, though its two questions may be narrowed differently, which shows as differences. Both now say so and exit with 5 (`PartialResultsIT`).
+By reading only: a leap of progress does not stop a sink that keeps up: answers expire by the progress of 10 s before. A sink that is further behind than that stops even if it has missed nothing, since no node can tell.

@@ -45,6 +45,9 @@ final class Nodes {
   private volatile int lastGood;
   private volatile int bodyChars = MAX_BODY_CHARS;
 
+  /** The longest that a body which cannot be split has been given in vain, since one got through. */
+  private volatile long tooShortMillis;
+
   Nodes(List<URI> urls, String token, Patience patience, Trust trust) {
     http = trust.http();
     if (urls.isEmpty()) {
@@ -69,7 +72,23 @@ final class Nodes {
 
   JsonNode once(URI node, String method, String path, String body)
       throws IOException, InterruptedException {
-    return send(request(node, path).method(method, publisher(body)));
+    HttpRequest.Builder request = request(node, path).method(method, publisher(body));
+    if (body.length() < MIN_BODY_CHARS) {
+      return send(request);
+    }
+    // A table or a program cannot be split, so on a slow line each try gets more time than the last.
+    long usual = patience.attempt().toMillis();
+    long limit = Math.clamp(3 * tooShortMillis, usual, usual + body.length() / SLOW_CHARS_A_MILLI);
+    try {
+      JsonNode reply = send(request.timeout(Duration.ofMillis(limit)));
+      tooShortMillis = 0;
+      return reply;
+    } catch (HttpConnectTimeoutException e) {
+      throw e;
+    } catch (HttpTimeoutException e) {
+      tooShortMillis = limit;
+      throw e;
+    }
   }
 
   /**

@@ -68,6 +68,18 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aProgramThatTakesLongerThanAnAttemptToSendGetsThrough() throws Exception {
+    URI slow =
+        nodes.start(
+            _ -> {
+              Thread.sleep(HASTY.attempt().multipliedBy(2));
+              return Reply.ok("{}");
+            });
+    assertThat(new TallyClient(List.of(slow), "token", HASTY).add("p", " ".repeat(200_000)))
+        .isEmpty();
+  }
+
+  @Test
   void twoAttachmentsNeverShareANode() throws Exception {
     URI down = nodes.start(_ -> new Reply(503, "{}"));
     URI cutOff = nodes.start(_ -> Reply.stream(""));

@@ -2,6 +2,7 @@ package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ final class KafkaSource {
     grace = new Grace(terms.grace, System::nanoTime);
   }
 
-  void run() throws InterruptedException {
+  void run() throws IOException, InterruptedException {
     Thread.ofPlatform().daemon().start(this::watchKafka);
     while (true) {
       try {
@@ -125,7 +126,7 @@ final class KafkaSource {
     }
   }
 
-  private void step() throws InterruptedException {
+  private void step() throws IOException, InterruptedException {
     if (!assigned || System.nanoTime() - roundAt >= ROUND_NANOS) {
       round();
     }
@@ -139,7 +140,7 @@ final class KafkaSource {
     }
   }
 
-  private void round() throws InterruptedException {
+  private void round() throws IOException, InterruptedException {
     if (System.nanoTime() - roundAt > STALL_NANOS) {
       grace.trouble();
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,10 +119,13 @@ final class KafkaSourceCommand implements Callable<Integer> {
             rejects == null
                 ? Optional.empty()
                 : Optional.of(new Outlet(kafka.producer(), rejects)));
+    Admin admin = kafka.admin();
+    String reader = Objects.requireNonNullElse(group, "tallymark-" + depot);
     var partitions =
         new Partitions(
-            kafka.admin(),
-            kafka.consumer(Objects.requireNonNullElse(group, "tallymark-" + depot)),
+            admin,
+            kafka.consumer(reader),
+            new TopicIds(kafka, admin, reader),
             List.copyOf(streams.keySet()));
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();

@@ -1,5 +1,6 @@
 package dev.tallymark.connect;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -18,9 +20,10 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 
 /**
  * Every partition of some topics, read by this one process: a close speaks for them all, so they
@@ -39,6 +42,7 @@ final class Partitions {
 
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final TopicIds earlier;
   private final List<String> topics;
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Map<TopicPartition, Long> marks = new HashMap<>();
@@ -53,7 +57,8 @@ final class Partitions {
   private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long committedAt = System.nanoTime();
 
-  Partitions(Admin admin, KafkaConsumer<byte[], byte[]> consumer, List<String> topics) {
+  Partitions(Admin admin, KafkaConsumer<byte[], byte[]> consumer, TopicIds earlier, List<String> topics) {
+    this.earlier = earlier;
     this.admin = admin;
     this.consumer = consumer;
     this.topics = topics;
@@ -63,10 +68,14 @@ final class Partitions {
    * Where each partition ends now, new ones too. That is past open transactions, which the
    * consumer's own idea of the end is not.
    */
-  Map<TopicPartition, Long> survey() throws InterruptedException {
+  Map<TopicPartition, Long> survey() throws IOException, InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
     for (TopicDescription topic : await(admin.describeTopics(topics).allTopicNames()).values()) {
-      if (!ids.computeIfAbsent(topic.name(), _ -> topic.topicId()).equals(topic.topicId())) {
+      if (!ids.containsKey(topic.name())) {
+        requireSameAsEarlier(topic);
+        ids.put(topic.name(), topic.topicId());
+      }
+      if (!topic.topicId().equals(ids.get(topic.name()))) {
         consumer.commitSync(
             Map.of(new TopicPartition(topic.name(), 0), new OffsetAndMetadata(0, MADE_AGAIN)));
         throw madeAgain(topic.name());
@@ -94,6 +103,32 @@ final class Partitions {
               }
             });
     return ends;
+  }
+
+  /** Stops if the group read another topic of this name, unless its offsets have been reset. */
+  private void requireSameAsEarlier(TopicDescription topic)
+      throws IOException, InterruptedException {
+    var first = new TopicPartition(topic.name(), 0);
+    // A source always commits a mark, and a reset has none. This is read before the id, since a
+    // standby may meanwhile write the new id and then commit.
+    boolean reset =
+        consumer.committed(Set.of(first)).get(first) instanceof OffsetAndMetadata offset
+            && offset.metadata().isEmpty();
+    try {
+      earlier.prepare(topic.partitions().getFirst().replicas().size());
+      Optional<Uuid> id = earlier.read(topic.name());
+      if (id.equals(Optional.of(topic.topicId()))) {
+        return;
+      }
+      if (id.isPresent() && !reset) {
+        throw madeAgain(topic.name());
+      }
+      earlier.write(topic.name(), topic.topicId());
+    } catch (AuthorizationException | PolicyViolationException e) {
+      throw new Stop(
+          "Kafka does not let the source make, read or write the topic %s, by which it knows a topic that was deleted unread. Make it, compacted and with one partition, and grant those rights: %s"
+              .formatted(TopicIds.TOPIC, e.getMessage()));
+    }
   }
 
   /** Returns if every partition's leader replies. From any thread. */
@@ -137,7 +172,7 @@ final class Partitions {
     }
   }
 
-  ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
+  ConsumerRecords<byte[], byte[]> poll() throws IOException, InterruptedException {
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
       records
@@ -214,7 +249,7 @@ final class Partitions {
     }
   }
 
-  private static <T> T await(KafkaFuture<T> future) throws InterruptedException {
+  static <T> T await(Future<T> future) throws InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

@@ -79,6 +79,12 @@ public final class AskCommand extends RemoteCommand {
     return listener.narrowed ? Exit.IN_PART : Exit.DONE;
   }
 
+  /** Whether a question's first line covers less than was asked for, because facts have expired. */
+  static boolean isNarrowed(JsonNode question, OptionalLong start, OptionalLong since) {
+    return question.path("start").longValueOpt().orElse(Long.MIN_VALUE) > start.orElse(Long.MIN_VALUE)
+        || question.path("since").longValueOpt().orElse(Long.MIN_VALUE) > since.orElse(Long.MIN_VALUE);
+  }
+
   private static OptionalLong optional(@Nullable Long time) {
     return time == null ? OptionalLong.empty() : OptionalLong.of(time);
   }
@@ -98,10 +104,7 @@ public final class AskCommand extends RemoteCommand {
               out(),
               csv ? AnswerPrinter.Format.CSV : plain,
               AnswerPrinter.chosen(question.path("outputs"), relation));
-      narrowed =
-          start == null
-              && since == null
-              && (question.path("start").isNumber() || question.path("since").isNumber());
+      narrowed = isNarrowed(question, optional(start), optional(since));
       covered =
           time(question, "start", " after ")
               + time(question, "since", " on the facts since ")

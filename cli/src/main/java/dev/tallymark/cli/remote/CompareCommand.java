@@ -60,7 +60,14 @@ final class CompareCommand extends RemoteCommand {
     ObjectNode reply = Json.object().put("through", before.through.getAsLong()).put("same", same);
     removed.forEach(reply.putArray("removed")::add);
     added.forEach(reply.putArray("added")::add);
-    return show(
+    boolean narrowed =
+        AskCommand.isNarrowed(before.covered, after, since)
+            || AskCommand.isNarrowed(now.covered, after, since);
+    if (narrowed) {
+      note(
+          "Facts have expired, so not all was compared, and a difference may be due to that alone. Give a later --start.");
+    }
+    show(
         reply,
         () -> {
           removed.forEach(row -> say("- " + row));
@@ -70,14 +77,17 @@ final class CompareCommand extends RemoteCommand {
                   .formatted(
                       Times.show(before.through.getAsLong()), added.size(), removed.size(), same));
         });
+    return narrowed ? Exit.IN_PART : Exit.DONE;
   }
 
   private static final class Collected implements Question.Listener {
     final SortedSet<String> rows = new TreeSet<>();
     OptionalLong through = OptionalLong.empty();
+    JsonNode covered = Json.object();
 
     @Override
     public void started(JsonNode question) {
+      covered = question;
       through = question.path("through").longValueOpt();
     }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,36 +186,72 @@ class KafkaLossIT {
     assertThat(site.start(line).lastWords()).contains("made again");
   }
 
-  /** Kafka deletes a group's offsets with their topic, and the source keeps nothing elsewhere. */
+  @Test
+  void aTopicThatWasMadeAgainWhileTheSourceWasDownStopsItUntilAReset() throws Exception {
+    String line = readAndThenLose("unseen");
+    assertThat(site.start(line).lastWords()).contains("made again");
+    assertThat(site.start(line).lastWords()).contains("made again");
+
+    site.broker
+        .admin
+        .alterConsumerGroupOffsets(
+            "unseen", Map.of(new TopicPartition("unseen", 0), new OffsetAndMetadata(0)))
+        .all()
+        .get();
+    for (int records = 1; records <= 2; records++) {
+      send("unseen", "new " + records, 1_000);
+      long sent = records;
+      try (Connector source = site.start(line)) {
+        Site.eventually(source, "the commit", () -> site.broker.committed("unseen") == sent);
+      }
+    }
+    assertThat(site.parcels("d000", "scan")).contains("new 1", "new 2");
+  }
+
+  /** The source keeps nothing outside Kafka. */
   @Test
   @KnownBug("went on without a word")
-  void aTopicThatWasMadeAgainWhileTheSourceWasDownStopsIt() throws Exception {
-    site.topic("unseen", 1);
-    send("unseen", "read", 1_000);
-    String line = "kafka-source --depot d000 --topic unseen=scan --closes marks --group unseen";
-    try (Connector source = site.start(line)) {
-      Site.eventually(source, "the commit", () -> site.broker.committed("unseen") == 1);
-    }
-    send("unseen", "never read", 1_000);
-    site.broker.admin.deleteTopics(List.of("unseen")).all().get();
+  void aKafkaThatLostEverythingWhileTheSourceWasDownStopsIt() throws Exception {
+    String line = readAndThenLose("wiped");
+    site.broker.admin.deleteTopics(List.of("tallymark-sources")).all().get();
     Shell.eventually(
-        "the offsets to go with the topic", () -> site.broker.committed("unseen") == 0);
-    site.topic("unseen", 1);
-    send("unseen", "next", 1_000);
+        "the ids to go",
+        () -> !site.broker.admin.listTopics().names().get().contains("tallymark-sources"));
+    send("wiped", "next", 1_000);
     try (Connector source = site.start(line)) {
       assertThat(
               catchThrowable(
                   () ->
                       Site.eventually(
-                          source, "a commit", () -> site.broker.committed("unseen") == 1)))
+                          source, "a commit", () -> site.broker.committed("wiped") == 1)))
           .as("the source went on without a word")
           .isNotNull()
           .hasMessageContaining("made again");
     }
   }
 
+  /** Makes a topic again while its source is down, and returns that source's arguments. */
+  private String readAndThenLose(String topic) throws Exception {
+    site.topic(topic, 1);
+    send(topic, "read", 1_000);
+    String line =
+        "kafka-source --depot d000 --topic %s=scan --closes marks --group %s"
+            .formatted(topic, topic);
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed(topic) == 1);
+    }
+    send(topic, "never read", 1_000);
+    site.broker.admin.deleteTopics(List.of(topic)).all().get();
+    Shell.eventually("the offsets to go with the topic", () -> site.broker.committed(topic) == 0);
+    site.topic(topic, 1);
+    return line;
+  }
+
+  /** A new producer knows nothing of a topic that had this name before. */
   private void send(String topic, String parcel, long at) throws Exception {
-    site.producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
+    try (var producer = site.broker.producer(Map.of())) {
+      producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
+    }
   }
 
   /** Its time of day is far behind this machine's, and it has one reply to every call. */

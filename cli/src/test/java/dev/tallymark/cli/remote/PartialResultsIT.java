@@ -46,6 +46,17 @@ class PartialResultsIT {
   }
 
   @Test
+  void askAndCompareAreDoneInPartIfTheyCoverLessThanTheirStart() throws Exception {
+    URI node = afterExpiry();
+    Path file = json("question.dl", "");
+    InProcess.run("ask", file, "--start", 4, "--url", node, "--token", "t").exits(5);
+    InProcess.run("ask", file, "--since", 1, "--url", node, "--token", "t").exits(5);
+    InProcess.run("ask", file, "--start", 5, "--url", node, "--token", "t").exits(0);
+    InProcess.run("programs", "compare", "p", file, "--start", 4, "--url", node, "--token", "t").exits(5);
+    InProcess.run("programs", "compare", "p", file, "--start", 5, "--url", node, "--token", "t").exits(0);
+  }
+
+  @Test
   void pythonWarnsOfWhatHasExpired() throws Exception {
     assertThat(
             python(
