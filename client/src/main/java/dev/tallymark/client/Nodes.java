@@ -45,7 +45,9 @@ final class Nodes {
   private volatile int lastGood;
   private volatile int bodyChars = MAX_BODY_CHARS;
 
-  /** The longest that a body which cannot be split has been given in vain, since one got through. */
+  /**
+   * The longest that a body which cannot be split has been given in vain, since one got through.
+   */
   private volatile long tooShortMillis;
 
   Nodes(List<URI> urls, String token, Patience patience, Trust trust) {
@@ -76,7 +78,8 @@ final class Nodes {
     if (body.length() < MIN_BODY_CHARS) {
       return send(request);
     }
-    // A table or a program cannot be split, so on a slow line each try gets more time than the last.
+    // A table or a program cannot be split, so on a slow line each try gets more time than the
+    // last.
     long usual = patience.attempt().toMillis();
     long limit = Math.clamp(3 * tooShortMillis, usual, usual + body.length() / SLOW_CHARS_A_MILLI);
     try {

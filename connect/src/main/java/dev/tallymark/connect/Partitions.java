@@ -57,7 +57,8 @@ final class Partitions {
   private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long committedAt = System.nanoTime();
 
-  Partitions(Admin admin, KafkaConsumer<byte[], byte[]> consumer, TopicIds earlier, List<String> topics) {
+  Partitions(
+      Admin admin, KafkaConsumer<byte[], byte[]> consumer, TopicIds earlier, List<String> topics) {
     this.earlier = earlier;
     this.admin = admin;
     this.consumer = consumer;

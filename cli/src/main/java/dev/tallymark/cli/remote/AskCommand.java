@@ -81,8 +81,10 @@ public final class AskCommand extends RemoteCommand {
 
   /** Whether a question's first line covers less than was asked for, because facts have expired. */
   static boolean isNarrowed(JsonNode question, OptionalLong start, OptionalLong since) {
-    return question.path("start").longValueOpt().orElse(Long.MIN_VALUE) > start.orElse(Long.MIN_VALUE)
-        || question.path("since").longValueOpt().orElse(Long.MIN_VALUE) > since.orElse(Long.MIN_VALUE);
+    return question.path("start").longValueOpt().orElse(Long.MIN_VALUE)
+            > start.orElse(Long.MIN_VALUE)
+        || question.path("since").longValueOpt().orElse(Long.MIN_VALUE)
+            > since.orElse(Long.MIN_VALUE);
   }
 
   private static OptionalLong optional(@Nullable Long time) {

@@ -52,8 +52,10 @@ class PartialResultsIT {
     InProcess.run("ask", file, "--start", 4, "--url", node, "--token", "t").exits(5);
     InProcess.run("ask", file, "--since", 1, "--url", node, "--token", "t").exits(5);
     InProcess.run("ask", file, "--start", 5, "--url", node, "--token", "t").exits(0);
-    InProcess.run("programs", "compare", "p", file, "--start", 4, "--url", node, "--token", "t").exits(5);
-    InProcess.run("programs", "compare", "p", file, "--start", 5, "--url", node, "--token", "t").exits(0);
+    InProcess.run("programs", "compare", "p", file, "--start", 4, "--url", node, "--token", "t")
+        .exits(5);
+    InProcess.run("programs", "compare", "p", file, "--start", 5, "--url", node, "--token", "t")
+        .exits(0);
   }
 
   @Test
