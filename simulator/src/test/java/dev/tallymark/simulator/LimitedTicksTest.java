@@ -40,8 +40,7 @@ class LimitedTicksTest {
     fleet.close(5 * HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", idle)).containsExactly(List.of(0L));
 
-    assertThat(waiting(idle))
-        .containsExactly(new Tally.Waiting("d002", "scan", HOUR - 1, HOUR));
+    assertThat(waiting(idle)).containsExactly(new Tally.Waiting("d002", "scan", HOUR - 1, HOUR));
   }
 
   @Test
@@ -55,12 +54,14 @@ class LimitedTicksTest {
 
   @Test
   void andOneThatHoldsBackARuleThatLooksBackFromItsTick() {
-    Deployment idle = fleet.deploy("idle", IDLE.replace("w <= t, t < w + 1h", "w - 1h < t, t <= w"));
+    Deployment idle =
+        fleet.deploy("idle", IDLE.replace("w <= t, t < w + 1h", "w - 1h < t, t <= w"));
     fleet.close(HOUR + 5, "d002");
     fleet.close(5 * HOUR, "d000", "d001");
     fleet.settle();
 
-    assertThat(waiting(idle)).containsExactly(new Tally.Waiting("d002", "scan", HOUR + 5, 2 * HOUR));
+    assertThat(waiting(idle))
+        .containsExactly(new Tally.Waiting("d002", "scan", HOUR + 5, 2 * HOUR));
   }
 
   @Test
@@ -109,7 +110,8 @@ class LimitedTicksTest {
     asked.closeAll(60_000 - 1, "d000", "d001");
     asked.closeAll(60 * 24 * HOUR, "d002");
 
-    assertThat(asked.finish(asked.start(perDepot(500, 1, ""), Optional.empty(), OptionalLong.empty())))
+    assertThat(
+            asked.finish(asked.start(perDepot(500, 1, ""), Optional.empty(), OptionalLong.empty())))
         .hasSize(501);
   }
 

@@ -188,7 +188,8 @@ class SilentDepotSeriesTest {
         var rows = ScriptedFleet.rowsOf(fleet.events(node, program(name), Optional.empty()));
         assertThat(rows).as("%s", story).isSubsetOf(all).doesNotHaveDuplicates();
         if (!rows.contains(all.getLast())) {
-          lacking.add(name + " at " + node + " " + fleet.tally(node).node().suspended(program(name)));
+          lacking.add(
+              name + " at " + node + " " + fleet.tally(node).node().suspended(program(name)));
         }
       }
     }

@@ -216,8 +216,7 @@ final class Evaluations {
   Mostly<StageCuts> finished() {
     Stream<Long> unfinished = Stream.concat(awake.all(), uncut.stream());
     return inputs.with(
-        ProgramSet.of(Stream.concat(unfinished, stepping.stream()).toList()),
-        this::sentOnUnder);
+        ProgramSet.of(Stream.concat(unfinished, stepping.stream()).toList()), this::sentOnUnder);
   }
 
   private StageCuts sentOnUnder(long program) {
@@ -428,15 +427,7 @@ final class Evaluations {
     var ticks = new TickLimit(planned, clock, closesByClock);
     running.put(
         id,
-        new Evaluation(
-            planned,
-            leash,
-            ticks,
-            outlet,
-            saved,
-            arrangements,
-            extracts,
-            new Keeper()));
+        new Evaluation(planned, leash, ticks, outlet, saved, arrangements, extracts, new Keeper()));
     if (ticks.stepsAheadOfLaterStages()) {
       stepping.add(id);
     }

@@ -37,7 +37,8 @@ import java.util.stream.Stream;
  * <p>Where rows or rules wait for different closes, a holiday lets a few rows be decided far ahead,
  * and the others pile up. So ticks beyond the time of day are made in steps, while the state is
  * small and few tuples have gone ahead to later stages. Those are told only of the closes whose
- * ticks have been made. The probes of {@code why} take no steps, since they must be complete beyond their progress.
+ * ticks have been made. The probes of {@code why} take no steps, since they must be complete beyond
+ * their progress.
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
@@ -271,10 +272,7 @@ final class TickLimit {
   }
 
   private static List<Step> stepsOf(List<Stage> stages) {
-    return stages.stream()
-        .flatMap(stage -> stage.strata().stream())
-        .flatMap(List::stream)
-        .toList();
+    return stages.stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream).toList();
   }
 
   private static Set<String> followingFromTicks(List<Stage> stages) {

@@ -185,12 +185,7 @@ public final class Twin {
     long room = kennel.maxQueuedBytes() / fleet.shards().size();
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
-    previewer =
-        new Previewer(
-            host.clock(),
-            frontier,
-            evaluations,
-            closesByClock);
+    previewer = new Previewer(host.clock(), frontier, evaluations, closesByClock);
     waitingReplies =
         new WaitingReplies(
             host.clock(),
