@@ -18,7 +18,13 @@ So a row with derivations on both sides of the start was given or not by the ord
 **Cost.**
 
 - A guarded program has the start in its rules, so it shares less with its like. Where it needs both a relation and its later part, as `route_in_trouble` and `reached` do, it sends and keeps up to twice as much. A filter on single facts needs no guard.
-- The guards count towards the limits on planning, so a program near those limits can be refused with a `start`. One of 6,000 random programs was refused because the analyzer no longer found a bound.
+- The guards count towards the limits on planning, so a program near those limits can be refused with a `start`.
 - Answers that were final at `start` no longer come at all. Some used to.
 - A twin that catches up costs each node a look-up for each old answer.
 - A plan that an earlier build stored has no guards. It runs on, and if it gives a late answer it is suspended. `resume` plans it anew. Plans may now name the functor `WAIT_TIME`, which an earlier build cannot read.
+
+## Attempts to break it
+
+- **A start made the analyzer refuse a good program,** one of 6,000 random ones. A guard copies the body of a threshold with new variables. `ColumnRanges` knows a nested aggregate by its place in the source, and took the copy to mean that the old variables can have any value.
+  A bound that holds only without overflow was then lost. It now goes by the copies that name the variable. `LookBackTest` has the case.
+- 1,650 cases of other shapes (states, closures, calendars, percentiles, searches for a minimum and variable waits) gave the same rows in two orders, and in two runs that meet.

@@ -11,3 +11,7 @@
 **Tests.** `VersionBoundariesTest`, and `SplitByTimeTest` on random programs.
 
 **Cost.** A few more programs count as inexact, so a replacement evaluates their old version again.
+
+## Attempts to break it
+
+The 1,650 cases of [W1](w1-a-withheld-derivation-hid-a-later-one.md#attempts-to-break-it) each ended a run at a random time, and none lost a row.

@@ -69,18 +69,20 @@ public final class Compiler {
       StartPoint startPoint,
       IntFunction<Schema> revisions) {
     return Language.check(schema, source)
-        .then(
-            program ->
-                analyze(
-                    program,
-                    startPoint,
-                    one ->
-                        one.source().isEmpty()
-                            ? Result.of(program, List.of())
-                            : Language.check(
-                                revisions.apply(one.schemaRevision()),
-                                new Source(source.name(), one.source()))))
+        .then(program -> analyzeRun(program, startPoint, revisions))
         .then(run -> plan(run.analysis, layout, run.startPoint));
+  }
+
+  private static Result<Run> analyzeRun(
+      Program program, StartPoint startPoint, IntFunction<Schema> revisions) {
+    return analyze(
+        program,
+        startPoint,
+        one ->
+            one.source().isEmpty()
+                ? Result.of(program, List.of())
+                : Language.check(
+                    revisions.apply(one.schemaRevision()), new Source("earlier version", one.source())));
   }
 
   /** The rules of one run, with those that take over rows from its predecessors. */
@@ -107,7 +109,8 @@ public final class Compiler {
               Diagnostic.error(
                   "older-schema",
                   "the rules before it may still be waiting on rows, and they read a part of the"
-                      + " schema that it does not see. Put its source as a replacement, under the newest schema",
+                      + " schema that it does not see. Put its source as a replacement, with any change"
+ + " to the text, such as a comment, so that it is read under the newest schema",
                   Span.NOWHERE,
                   "")));
     }
@@ -139,12 +142,23 @@ public final class Compiler {
   /** The plan and its explanation, which has a warning for each window that a `since` cuts. */
   public static Result<Explained> compileAndExplain(
       Result<Program> checked, Layout layout, StartPoint startPoint) {
+    return compileAndExplain(checked, layout, startPoint, _ -> checked.orElseThrow().schema());
+  }
+
+  /** The same for a version that may have predecessors. Its plan is that of {@link #compile}. */
+  public static Result<Explained> compileAndExplain(
+      Result<Program> checked, Layout layout, StartPoint startPoint, IntFunction<Schema> revisions) {
     Result<Analysis> written =
         checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())));
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
-            .then(analysis -> plan(analysis, layout, startPoint));
+            .then(
+                analysis ->
+                    startPoint.scope().predecessors().isEmpty()
+                        ? Result.of(new Run(analysis, startPoint), List.of())
+                        : analyzeRun(checked.orElseThrow(), startPoint, revisions))
+            .then(run -> plan(run.analysis, layout, run.startPoint));
     return new Result<>(
         result
             .value()

@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Random programs, each replaced by the same with other windows. No row may fall between. */
@@ -53,6 +54,55 @@ class HandoverTest {
   void aTickMayBeEarlierThanEveryFactThatTheOldRulesRead() {
     check(RandomCases.around(WindowedPrograms.of(new SplittableRandom(326)), 326), 326);
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aRunThatIsPlannedAgainOrCutShortLosesNothing() {
+    Campaign.seeds(40)
+        .forEach(
+            seed ->
+                checkChain(
+                    RandomCases.around(WindowedPrograms.of(new SplittableRandom(seed)), seed), seed));
+    assertThat(failures.stream().limit(2)).as("%d failures", failures.size()).isEmpty();
+  }
+
+  /** Three versions, of which the last is planned again from a progress. */
+  private void checkChain(Case drawn, long seed) {
+    var random = new SplittableRandom(seed);
+    List<Case> versions =
+        Stream.of(9, 1 + random.nextInt(4), 1 + random.nextInt(6))
+            .map(
+                window ->
+                    with(drawn, WINDOW.matcher(drawn.program()).replaceAll("$1" + window), drawn.since()))
+            .toList();
+    Layout layout = new Layout.Fleet(1 + (int) seed % 3);
+    long horizon = Event.horizon(drawn.history());
+    if (horizon < 0 || !versions.stream().allMatch(one -> isFit(one, layout, horizon))) {
+      return;
+    }
+    long first = random.nextLong(0, horizon + 1);
+    long second = first + 1 + random.nextInt(4);
+    long progress = second + 1 + random.nextInt(4);
+    var one = new Predecessor(versions.get(0).program(), 0, RunScope.WHOLE.tables(), first);
+    var two = new Predecessor(versions.get(1).program(), 0, RunScope.WHOLE.tables(), second);
+    RunScope middle = RunScope.WHOLE.after(List.of(one)).endingAt(second);
+    RunScope last = RunScope.WHOLE.after(List.of(two, one));
+    Set<Row> given = answers(versions.get(2), layout, second, last, random);
+    Set<Row> inTwoRuns = answers(versions.get(2), layout, second, last.endingAt(progress), random);
+    inTwoRuns.addAll(answers(versions.get(2), layout, progress, last, random));
+    boolean differs = !inTwoRuns.equals(given);
+    given.addAll(answers(versions.get(1), layout, first, middle, random));
+    given.addAll(
+        answers(versions.get(0), layout, Time.NEVER, RunScope.WHOLE.endingAt(first), random));
+    Set<Row> lost = Row.all(versions.get(0).model());
+    versions.forEach(version -> lost.retainAll(Row.all(version.model())));
+    lost.removeAll(given);
+    lost.removeIf(row -> row.values().stream().noneMatch(Long.class::isInstance));
+    if (differs || !lost.isEmpty()) {
+      failures.add(
+          "seed %d at %d, %d and %d: lost %s, two runs differ from one: %s%n%s"
+              .formatted(seed, first, second, progress, lost, differs, versions.get(2).program()));
+    }
   }
 
   private void run(LongFunction<Case> cases) {

@@ -14,6 +14,7 @@ import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.node.estimate.CostConstants;
@@ -35,6 +36,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,17 +59,23 @@ public final class CompilingExaminer implements Examiner {
   private static final int STARTED_PERCENT = 300;
 
   private final Genesis genesis;
+
+  /** A restored version's predecessors may see a later revision than it does. */
+  private final IntFunction<Schema> revisions;
+
   private final FairExecutor threads;
   private final Reservations reservations;
 
   CompilingExaminer(Genesis genesis) {
     this(
         genesis,
+        revisionsOf(genesis),
         new FairExecutor("compile", THREADS, MAX_WAITING),
         new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000));
   }
 
-  private CompilingExaminer(Genesis genesis, FairExecutor threads, Reservations reservations) {
+  private CompilingExaminer(Genesis genesis, IntFunction<Schema> revisions, FairExecutor threads, Reservations reservations) {
+    this.revisions = revisions;
     this.reservations = reservations;
     this.genesis = genesis;
     this.threads = threads;
@@ -75,7 +83,11 @@ public final class CompilingExaminer implements Examiner {
 
   @Override
   public CompilingExaminer atRevision(int schemaRevision) {
-    return new CompilingExaminer(genesis.atRevision(schemaRevision), threads, reservations);
+    return new CompilingExaminer(genesis.atRevision(schemaRevision), revisions, threads, reservations);
+  }
+
+  private static IntFunction<Schema> revisionsOf(Genesis genesis) {
+    return revision -> genesis.atRevision(revision).schema();
   }
 
   @Override
@@ -158,7 +170,7 @@ public final class CompilingExaminer implements Examiner {
       LocalWork localWork,
       FleetProfile fleet,
       Runnable poll) {
-    Verdict verdict = verdict(compile(genesis, source, startPoint, localWork, poll));
+    Verdict verdict = verdict(compile(genesis, revisions, source, startPoint, localWork, poll));
     return verdict instanceof Accepted accepted && !fleet.depots().isEmpty()
         ? accepted.with(estimate(source, accepted.compiled(), fleet, poll))
         : verdict;
@@ -203,13 +215,13 @@ public final class CompilingExaminer implements Examiner {
    */
   public static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
-    return compile(genesis, source, startPoint, LocalWork.AT_DEPOTS, poll);
+    return compile(genesis, revisionsOf(genesis), source, startPoint, LocalWork.AT_DEPOTS, poll);
   }
 
   private static Result<Accepted> compile(
-      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
+      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     try {
-      return acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
+      return acceptAsItsDraft(genesis, revisions, source, startPoint, localWork, poll);
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -228,41 +240,35 @@ public final class CompilingExaminer implements Examiner {
    * which has none. So a program that is anywhere near the limits is judged as a draft first.
    */
   private static Result<Accepted> acceptAsItsDraft(
-      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
+      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     if (startPoint.equals(StartPoint.BEGINNING)) {
-      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, localWork, poll);
+      return acceptWithin(DRAFT_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
     }
     Result<Accepted> small =
-        acceptWithin(SMALL_PERCENT, genesis, source, startPoint, localWork, poll);
+        acceptWithin(SMALL_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
     if (small.diagnostics().stream().noneMatch(found -> found.code().equals("too-large"))) {
       return small;
     }
     Result<Accepted> draft =
-        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, localWork, poll);
+        acceptWithin(DRAFT_PERCENT, genesis, revisions, source, StartPoint.BEGINNING, localWork, poll);
     return draft.value().isEmpty()
         ? draft
-        : acceptWithin(STARTED_PERCENT, genesis, source, startPoint, localWork, poll);
+        : acceptWithin(STARTED_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
   }
 
   private static Result<Accepted> acceptWithin(
       int percent,
-      Genesis genesis,
-      Source source,
-      StartPoint startPoint,
-      LocalWork localWork,
+      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork,
       Runnable poll) {
     var startup =
         new StartupCost(
             genesis, source, new CompileBudget(StartupCost.STEPS / 100 * percent, poll));
     return new CompileBudget(CompileBudget.STEPS / 100 * percent, poll)
-        .limit(source, () -> accept(genesis, source, startPoint, localWork, startup));
+        .limit(source, () -> accept(genesis, revisions, source, startPoint, localWork, startup));
   }
 
   private static Result<Accepted> accept(
-      Genesis genesis,
-      Source source,
-      StartPoint startPoint,
-      LocalWork localWork,
+      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork,
       StartupCost startup) {
     Result<Program> checked = Language.check(genesis.schema(), source);
     List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
@@ -270,7 +276,7 @@ public final class CompilingExaminer implements Examiner {
       return Result.refused(inputs);
     }
     var layout = new Layout.Fleet(genesis.fleet().shards().size(), localWork);
-    return Compiler.compileAndExplain(checked, layout, startPoint)
+    return Compiler.compileAndExplain(checked, layout, startPoint, revisions)
         .then(
             both ->
                 CompiledProgram.of(source, both.plan(), both.lookBack())

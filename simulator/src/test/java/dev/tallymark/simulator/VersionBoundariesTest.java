@@ -109,6 +109,24 @@ class VersionBoundariesTest {
         .containsExactlyInAnyOrder("early v1", "between v2", "late v2");
   }
 
+  /** The new rules wait for every depot, so the old ones have the row first. */
+  @Test
+  void aRowThatIsTheNewVersionsOwnHasOnlyTheNewNeed() {
+    Deployment program = deploy(missing(24, true).replace("parcel: p, at:", "parcel: p, depot: d, at:"));
+    replace(missing(12, true), 30 * HOUR);
+    fleet.scan("handed over", "d000", 10 * HOUR, "arrive");
+    fleet.scan("own", "d000", 20 * HOUR, "arrive");
+    fleet.close(100 * HOUR, "d000");
+    fleet.settle();
+    fleet.close(100 * HOUR, "d001");
+    fleet.settle();
+
+    assertThat(fleet.events("t0", program, Optional.empty()))
+        .filteredOn(Tally.Answer.class::isInstance)
+        .map(event -> ((Tally.Answer) event).need().parts().getFirst().through())
+        .containsExactlyInAnyOrder(34 * HOUR, 32 * HOUR);
+  }
+
   @Test
   void aRowThatIsStillOpenPassesThroughAShortVersion() {
     Deployment program = deploy(missing(24, true));

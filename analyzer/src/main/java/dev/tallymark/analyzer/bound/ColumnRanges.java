@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,13 +22,16 @@ public final class ColumnRanges {
 
   private record Place(String relation, int column) {}
 
+  /** One body that a point stands in, and the variables that the point takes from it. */
+  private record Around(List<Variable> outer, ValueRanges ranges) {}
+
   private final Program program;
   private final Dependencies dependencies;
   private final Map<Place, Interval> columns = new HashMap<>();
   private boolean derived;
 
   /** For the place of each point, the ranges in every body that it stands in. */
-  private final Map<Span, List<ValueRanges>> aroundPoints = new HashMap<>();
+  private final Map<Span, List<Around>> aroundPoints = new HashMap<>();
 
   public ColumnRanges(Program program, Dependencies dependencies) {
     this.program = program;
@@ -45,23 +49,24 @@ public final class ColumnRanges {
    * point is known by its place, which rewrites keep.
    */
   public ValueRanges within(Point point) {
-    List<ValueRanges> around = aroundPoints.getOrDefault(point.span(), List.of());
+    List<Around> around = aroundPoints.getOrDefault(point.span(), List.of());
     return new ValueRanges(
         this,
         point.body(),
-        variable ->
-            point.outer().contains(variable)
-                ? around.stream()
-                    .map(ranges -> ranges.of(variable))
-                    .reduce(Interval::union)
-                    .orElse(Interval.ALL)
-                : Interval.ALL);
+        variable -> point.outer().contains(variable) ? rangeOf(variable, around) : Interval.ALL);
+  }
+
+  /** A guard may hold a copy of a point with other variables, which says nothing of this one. */
+  private static Interval rangeOf(Variable outer, List<Around> around) {
+    List<Around> naming = around.stream().filter(one -> one.outer.contains(outer)).toList();
+    return (naming.isEmpty() ? around : naming)
+        .stream().map(one -> one.ranges.of(outer)).reduce(Interval::union).orElse(Interval.ALL);
   }
 
   private void notePoints(List<Literal> body, ValueRanges ranges) {
     for (Literal literal : body) {
       if (literal instanceof Point point && !point.span().equals(Span.NOWHERE)) {
-        aroundPoints.computeIfAbsent(point.span(), _ -> new ArrayList<>()).add(ranges);
+        aroundPoints.computeIfAbsent(point.span(), _ -> new ArrayList<>()).add(new Around(point.outer(), ranges));
         notePoints(point.body(), new ValueRanges(this, point.body(), ranges::of));
       }
     }

@@ -79,6 +79,20 @@ class LookBackTest {
         .contains(Long.toString(START));
   }
 
+  /** The bound on `u` holds only because `u - t` cannot overflow. */
+  @Test
+  void aGuardsCopyOfANestedCountDoesNotTakeAwayItsBound() {
+    String busy =
+        """
+        .decl busy(route: symbol)
+        .output busy
+        busy(r) :- route_stop(r, d), most >= 3, most = max n : {
+            scan{depot: d, at: t}, n = count : { dispatch{depot: d, at: u}, gap = u - t, gap + 1 <= 1h } }.
+        """;
+
+    assertThat(PlanText.of(compile(busy).plan())).contains(Long.toString(START));
+  }
+
   @Test
   void aClosureWithAStartStillJoinsPathsWithSingleLegs() {
     String paths =

@@ -1,0 +1,82 @@
+package dev.tallymark.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.server.http.Examiner;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A resume or a change of priority plans a run again from its progress, through the examiner. */
+class ReplannedHandoverTest {
+  private static final long HOUR = 3_600_000;
+  private static final String SCAN =
+      ".stream scan(parcel: symbol, depot: symbol owner, at: time clock%s)";
+  private static final Schema FOUNDING =
+      Language.schema(new Source("schema", SCAN.formatted(""))).orElseThrow();
+
+  private final Genesis genesis = SmallFleet.genesis(FOUNDING, 2, 0, 2, 2);
+  private final Examiner examiner = new CompilingExaminer(genesis);
+
+  @Test
+  void theRunStillTakesOverTheRowsThatTheOldRulesAreWaitingOn() {
+    assertPlannedAsAReplacementIs(0);
+  }
+
+  @Test
+  void theOldRulesMayHaveALaterSchema() {
+    var wider = new Source("schema", SCAN.formatted(", weight: number = 1"));
+    genesis.schemas().learn(SchemaChanges.NONE.followedBy(wider, FOUNDING).orElseThrow());
+
+    assertPlannedAsAReplacementIs(1);
+  }
+
+  private void assertPlannedAsAReplacementIs(int oldRevision) {
+    var old = new Predecessor(missing(24), oldRevision, RunScope.WHOLE.tables(), 30 * HOUR);
+    var from = new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
+    var source = new Source("alerts", missing(12));
+    var verdict = new CompletableFuture<Examiner.Verdict>();
+    examiner
+        .atRevision(0)
+        .examine(
+            "ann",
+            source,
+            from,
+            Optional.of(LocalWork.AT_DEPOTS),
+            FleetProfile.UNKNOWN,
+            () -> false,
+            verdict::complete);
+    CompiledProgram examined = ((Examiner.Accepted) verdict.join()).compiled();
+
+    assertThat(examined.lookBack().earliest()).isEqualTo(7 * HOUR + 1);
+    assertThat(examined.plan())
+        .isEqualTo(
+            CompiledProgram.compile(genesis, 0, new Layout.Fleet(2), source, from)
+                .orElseThrow()
+                .plan());
+  }
+
+  private static String missing(int hours) {
+    return """
+        .decl o(parcel: symbol, at: time)
+        .output o
+        o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %dh }.
+        """
+        .formatted(hours);
+  }
+}
