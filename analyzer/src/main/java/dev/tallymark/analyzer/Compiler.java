@@ -82,7 +82,8 @@ public final class Compiler {
             one.source().isEmpty()
                 ? Result.of(program, List.of())
                 : Language.check(
-                    revisions.apply(one.schemaRevision()), new Source("earlier version", one.source())));
+                    revisions.apply(one.schemaRevision()),
+                    new Source("earlier version", one.source())));
   }
 
   /** The rules of one run, with those that take over rows from its predecessors. */
@@ -110,7 +111,7 @@ public final class Compiler {
                   "older-schema",
                   "the rules before it may still be waiting on rows, and they read a part of the"
                       + " schema that it does not see. Put its source as a replacement, with any change"
- + " to the text, such as a comment, so that it is read under the newest schema",
+                      + " to the text, such as a comment, so that it is read under the newest schema",
                   Span.NOWHERE,
                   "")));
     }
@@ -147,7 +148,10 @@ public final class Compiler {
 
   /** The same for a version that may have predecessors. Its plan is that of {@link #compile}. */
   public static Result<Explained> compileAndExplain(
-      Result<Program> checked, Layout layout, StartPoint startPoint, IntFunction<Schema> revisions) {
+      Result<Program> checked,
+      Layout layout,
+      StartPoint startPoint,
+      IntFunction<Schema> revisions) {
     Result<Analysis> written =
         checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())));
     Result<Compiled> result =

@@ -62,7 +62,8 @@ class HandoverTest {
         .forEach(
             seed ->
                 checkChain(
-                    RandomCases.around(WindowedPrograms.of(new SplittableRandom(seed)), seed), seed));
+                    RandomCases.around(WindowedPrograms.of(new SplittableRandom(seed)), seed),
+                    seed));
     assertThat(failures.stream().limit(2)).as("%d failures", failures.size()).isEmpty();
   }
 
@@ -73,7 +74,10 @@ class HandoverTest {
         Stream.of(9, 1 + random.nextInt(4), 1 + random.nextInt(6))
             .map(
                 window ->
-                    with(drawn, WINDOW.matcher(drawn.program()).replaceAll("$1" + window), drawn.since()))
+                    with(
+                        drawn,
+                        WINDOW.matcher(drawn.program()).replaceAll("$1" + window),
+                        drawn.since()))
             .toList();
     Layout layout = new Layout.Fleet(1 + (int) seed % 3);
     long horizon = Event.horizon(drawn.history());

@@ -74,7 +74,11 @@ public final class CompilingExaminer implements Examiner {
         new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000));
   }
 
-  private CompilingExaminer(Genesis genesis, IntFunction<Schema> revisions, FairExecutor threads, Reservations reservations) {
+  private CompilingExaminer(
+      Genesis genesis,
+      IntFunction<Schema> revisions,
+      FairExecutor threads,
+      Reservations reservations) {
     this.revisions = revisions;
     this.reservations = reservations;
     this.genesis = genesis;
@@ -83,7 +87,8 @@ public final class CompilingExaminer implements Examiner {
 
   @Override
   public CompilingExaminer atRevision(int schemaRevision) {
-    return new CompilingExaminer(genesis.atRevision(schemaRevision), revisions, threads, reservations);
+    return new CompilingExaminer(
+        genesis.atRevision(schemaRevision), revisions, threads, reservations);
   }
 
   private static IntFunction<Schema> revisionsOf(Genesis genesis) {
@@ -219,7 +224,12 @@ public final class CompilingExaminer implements Examiner {
   }
 
   private static Result<Accepted> compile(
-      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
+      Genesis genesis,
+      IntFunction<Schema> revisions,
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
+      Runnable poll) {
     try {
       return acceptAsItsDraft(genesis, revisions, source, startPoint, localWork, poll);
     } catch (CancellationException cancelled) {
@@ -240,7 +250,12 @@ public final class CompilingExaminer implements Examiner {
    * which has none. So a program that is anywhere near the limits is judged as a draft first.
    */
   private static Result<Accepted> acceptAsItsDraft(
-      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
+      Genesis genesis,
+      IntFunction<Schema> revisions,
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
+      Runnable poll) {
     if (startPoint.equals(StartPoint.BEGINNING)) {
       return acceptWithin(DRAFT_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
     }
@@ -250,7 +265,8 @@ public final class CompilingExaminer implements Examiner {
       return small;
     }
     Result<Accepted> draft =
-        acceptWithin(DRAFT_PERCENT, genesis, revisions, source, StartPoint.BEGINNING, localWork, poll);
+        acceptWithin(
+            DRAFT_PERCENT, genesis, revisions, source, StartPoint.BEGINNING, localWork, poll);
     return draft.value().isEmpty()
         ? draft
         : acceptWithin(STARTED_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
@@ -258,7 +274,11 @@ public final class CompilingExaminer implements Examiner {
 
   private static Result<Accepted> acceptWithin(
       int percent,
-      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork,
+      Genesis genesis,
+      IntFunction<Schema> revisions,
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
       Runnable poll) {
     var startup =
         new StartupCost(
@@ -268,7 +288,11 @@ public final class CompilingExaminer implements Examiner {
   }
 
   private static Result<Accepted> accept(
-      Genesis genesis, IntFunction<Schema> revisions, Source source, StartPoint startPoint, LocalWork localWork,
+      Genesis genesis,
+      IntFunction<Schema> revisions,
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
       StartupCost startup) {
     Result<Program> checked = Language.check(genesis.schema(), source);
     List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());

@@ -112,7 +112,8 @@ class VersionBoundariesTest {
   /** The new rules wait for every depot, so the old ones have the row first. */
   @Test
   void aRowThatIsTheNewVersionsOwnHasOnlyTheNewNeed() {
-    Deployment program = deploy(missing(24, true).replace("parcel: p, at:", "parcel: p, depot: d, at:"));
+    Deployment program =
+        deploy(missing(24, true).replace("parcel: p, at:", "parcel: p, depot: d, at:"));
     replace(missing(12, true), 30 * HOUR);
     fleet.scan("handed over", "d000", 10 * HOUR, "arrive");
     fleet.scan("own", "d000", 20 * HOUR, "arrive");

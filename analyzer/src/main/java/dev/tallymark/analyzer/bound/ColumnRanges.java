@@ -66,7 +66,9 @@ public final class ColumnRanges {
   private void notePoints(List<Literal> body, ValueRanges ranges) {
     for (Literal literal : body) {
       if (literal instanceof Point point && !point.span().equals(Span.NOWHERE)) {
-        aroundPoints.computeIfAbsent(point.span(), _ -> new ArrayList<>()).add(new Around(point.outer(), ranges));
+        aroundPoints
+            .computeIfAbsent(point.span(), _ -> new ArrayList<>())
+            .add(new Around(point.outer(), ranges));
         notePoints(point.body(), new ValueRanges(this, point.body(), ranges::of));
       }
     }
