@@ -45,7 +45,9 @@ class EvalCommandTest {
   @Test
   void aFactFromBefore1970CountsAndTicksStillBeginThen() throws IOException {
     write("packed.facts", "P1\tB1\td007\t-1000\n");
-    String source = ".output packed\n.decl ticks(t: time)\n.output ticks\nticks(t) :- tick(1h, t).";
+    String source =
+        ".output packed\n.decl ticks(t: time)\n.output ticks\n"
+            + "ticks(t) :- tick(1h, t), !{ scan{at: u}, t <= u, u <= t + 1 }.";
     String schema = NORTHGATE.resolve("schema.dl").toString();
     assertThat(eval(write("old.dl", source).toString(), "--schema", schema, "--through", "5"))
         .isZero();

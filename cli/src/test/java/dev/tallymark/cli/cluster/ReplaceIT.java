@@ -58,7 +58,9 @@ class ReplaceIT {
         send(cluster, "C", 27 * HOUR);
         send(cluster, "D", 29 * HOUR);
         cluster.closeAll(40 * HOUR);
-        assertThat(rows(missing, "depot")).containsExactly("A d000 1", "C d000 2", "D d000 2");
+        // Both versions derive B, the first after the replacement and the second before it.
+        assertThat(rows(missing, "depot"))
+            .containsExactly("A d000 1", "B d000 2", "C d000 2", "D d000 2");
         assertThat(rows(placed, "region"))
             .containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
         tally.get("/v1/seals/" + missing.answers().getFirst().at("/seal/id").asString()).is(200);
