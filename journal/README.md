@@ -250,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
 - [N5: two large bodies ended both members of a small depot](n5-two-large-bodies.md): each member counted its own bodies, but not their copies or its peer's.
 - [N2: a crowded lane waited for the wrong depot](n2-the-slowest-depot-was-made-to-wait.md): depots are now paced by the streams that a program reads.
+- [A wait with no value hid the other waits of its rule](a-wait-with-no-value-hid-others.md): a division by zero in one window made a whole need empty.
 - [N5: the answers of one close filled both twins](n5-one-close-filled-the-heap-with-answers.md): held answers lie in pages, and count against the quota.
 - [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
 - [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.

@@ -13,5 +13,16 @@ Depots that are closed for ever or switched off set no stop. An arrangement is p
 **Cost.** The terms that a twin sends have a further, optional field. A program is not paced while one of its streams stands still at every depot, so its state goes to disk instead.
 A depot of an older build still judges by its greatest close, until it is upgraded.
 
-**Not mended.** While memory is that full, a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.
-Taking more from the other depots would use up the room that is left, and get the program suspended. `CrowdedPaceTest` has the first case as a known bug.
+## Attempts to break it
+
+A squeeze in which memory is always short failed in 4 of 60 seeds. In three, a depot that was silent, or had merely closed less far, held back answers that did not need it, or a replacement.
+The fourth was a tally node that the simulator had added and never started.
+
+**Second fix.** From 60% a large program now waits only for depots that are within reach and still sending their past, which ends by itself.
+It waits for any other only from 80% of the memory, or of the memory and the disk together. The squeeze is back and passes, and `CrowdedPaceTest` has both sides of that line.
+
+**Cost.** During a long silence a program now grows to 80% before it stops, so half as much room is left for what is on its way.
+
+**Not mended.** Beyond 80% a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.
+The same holds for the readers of an arrangement whose rows have no room. Taking more would get the program suspended, which stops the same answers and needs an operator.
+A depot has one place in its log for a whole program, so it cannot send for some rules only. `CrowdedPaceTest` has the first case as a known bug.

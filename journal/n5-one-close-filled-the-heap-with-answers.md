@@ -10,3 +10,8 @@ A checkpoint streams them in a last section. If there is no room anywhere the pr
 **Test.** `LargeCloseTest` and its mutants. Two squeezes pack nearly every held answer.
 
 **Cost.** A checkpoint that is taken meanwhile writes them all in one step, and has a section that an older build would pass over.
+
+## Attempts to break it
+
+`PackedTokensTest` has 12,000 held answers with tokens. It restarts one twin while the other loses its disk, crashes both again and again during disclosure, and suspends the program by a cap and resumes it.
+Forty blinded seeds ran once with every held answer packed, pages moving to the disk, seals lost, and a checkpoint every 100 ms. No answer was lost.

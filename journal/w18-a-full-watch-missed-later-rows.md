@@ -13,3 +13,7 @@ The other filters and caches of the engine, of the index of facts and of the ans
 so the simulator's few facts take the paths of millions.
 
 **Cost.** One more test of a filter for a key that seems to be watched.
+
+## Attempts to break it
+
+The differential comparison ran once at the small limits, with 51,695 facts and 82 programs, and passed. No case was aimed at this fix alone.

@@ -10,3 +10,7 @@ A depot whose rows all came after the move had no partition, so nothing fell due
 **Test.** `MovedWindowTest`, and its mutant.
 
 **Cost.** None.
+
+## Attempts to break it
+
+The differential comparison ran once at the small limits, with 51,695 facts and 82 programs, and passed. No case was aimed at this fix alone.

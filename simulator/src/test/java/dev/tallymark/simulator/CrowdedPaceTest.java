@@ -26,7 +26,7 @@ class CrowdedPaceTest {
 
   @Test
   void aDepotThatHasLeftHoldsNobodyBack() {
-    Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
+    Deployment missing = fill(ScriptedFleet.unarrangedMissing());
     fleet.close(Time.FOR_EVER, "d001");
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000");
@@ -38,13 +38,15 @@ class CrowdedPaceTest {
 
   @Test
   void aStreamThatIsClosedAheadHoldsNoProgramBack() {
-    assertProgressBesideAStreamThatIsClosedAhead(crowd(ScriptedFleet.unarrangedMissing()));
+    assertProgressBesideAStreamThatIsClosedAhead(fill(ScriptedFleet.unarrangedMissing()));
   }
 
   @Test
-  @KnownBug("an answer that needs no close")
   void aSilentDepotHoldsBackOnlyTheAnswersThatNeedIt() {
-    Deployment both = crowd(ScriptedFleet.unarrangedMissing() + SORTED);
+    assertAnAnswerBesideASilentDepot(crowd(ScriptedFleet.unarrangedMissing() + SORTED));
+  }
+
+  private void assertAnAnswerBesideASilentDepot(Deployment both) {
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000");
       fleet.settle();
@@ -52,6 +54,29 @@ class CrowdedPaceTest {
     fleet.scan("late", "d000", 4 * HOUR, "sorted");
 
     assertThat(fleet.answers("t0", both)).as("an answer that needs no close").hasSize(1);
+  }
+
+  @Test
+  @KnownBug("an answer that needs no close")
+  void withNextToNoRoomASilentDepotHoldsBackOnlyTheAnswersThatNeedIt() {
+    assertAnAnswerBesideASilentDepot(fill(ScriptedFleet.unarrangedMissing() + SORTED));
+  }
+
+  @Test
+  void aLongSilenceDelaysAProgramAndDoesNotSuspendIt() {
+    Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
+    for (int day = 2; day <= 200; day += 2) {
+      scanMany(day * DAY);
+      fleet.close(day * DAY, "d000");
+      fleet.world.run(100);
+    }
+    fleet.settle();
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+
+    fleet.close(200 * DAY, "d001");
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(200 * DAY);
   }
 
   @Test
@@ -70,13 +95,24 @@ class CrowdedPaceTest {
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
   }
 
+  private void scanMany(long at) {
+    String name = " is a long name.".repeat(14) + at;
+    fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", at, "arrive");
+  }
+
+  /** Leaves the program no disk at all to grow into. */
+  private Deployment fill(String source) {
+    Deployment program = crowd(source);
+    fleet.tally("t0").disk().setScratchCapacity(fleet.tally("t0").disk().scratchBytes());
+    fleet.settle();
+    return program;
+  }
+
   /** Fills most of the disk that the program's state may have. */
   private Deployment crowd(String source) {
     Deployment missing = fleet.deploy("missing", source);
     for (int batch = 1; batch <= 50; batch++) {
-      String name = " is a long name.".repeat(14) + batch;
-      fleet.scans(
-          IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", batch, "arrive");
+      scanMany(batch);
       fleet.close(batch, "d000", "d001");
       fleet.world.run(100);
     }

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.explain;
 
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.plan.Wait;
@@ -28,7 +29,7 @@ final class Waits {
             ? a.stream().equals(b.stream())
                 && (a.owners() instanceof Wait.Every || a.owners().equals(b.owners()))
             : narrow instanceof Wait.Ticks;
-    return sameCloses && Order.leastAtMost(times(narrow), times(wide));
+    return sameCloses && Order.leastAtMost(times(narrow), times(wide)) && PartialCalls.haveValuesWith(times(wide), times(narrow));
   }
 
   private static List<Linear> times(Wait wait) {

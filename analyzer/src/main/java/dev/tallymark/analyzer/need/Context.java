@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.need;
 
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.Bounds;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
@@ -39,8 +40,13 @@ final class Context {
     this.ranges = ranges;
     body.forEach(this::assume);
     definitions = new Definitions(conditions, known);
-    bounds = new Bounds(definitions::known);
-    inequalities.forEach(each -> bounds.assume(each.left, each.gap, each.right));
+    bounds = newBounds();
+  }
+
+  private Bounds newBounds() {
+    var made = new Bounds(definitions::known);
+    inequalities.forEach(each -> made.assume(each.left, each.gap, each.right));
+    return made;
   }
 
   /** False while the body reads a relation for which the fixpoint has found no tuple yet. */
@@ -54,7 +60,8 @@ final class Context {
 
   /** Terms over the known variables that are each at least this one. */
   List<Linear> above(Linear term) {
-    return bounds.above(term);
+    // Bounds takes a term that it is asked about to have a value, and would go on believing that.
+    return (PartialCalls.areIn(term) ? newBounds() : bounds).above(term);
   }
 
   Owner lift(Owner owner) {

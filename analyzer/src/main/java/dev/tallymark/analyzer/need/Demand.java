@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.need;
 
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.ir.Substitution;
@@ -51,6 +52,7 @@ record Demand(Optional<String> stream, Owner owner, List<Linear> through, Litera
   boolean covers(Demand other, Set<Variable> known) {
     return stream.equals(other.stream)
         && Order.leastAtMost(other.through, through)
+        && PartialCalls.haveValuesWith(through, other.through)
         && owner.covers(other.owner, known);
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.need;
 
+import dev.tallymark.analyzer.bound.PartialCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.bound.ColumnRanges;
@@ -112,6 +113,12 @@ public final class Needs {
     Linear limit = Linear.of(high);
     Context context = invariants.context(body, Variables.of(high));
     return Order.leastAtMost(context.above(Linear.of(low)), List.of(limit));
+  }
+
+  /** The same for the times of two waits, of which one with no value is the earliest of all. */
+  public boolean provesOfWaits(List<Literal> body, Term low, Term high) {
+    return PartialCalls.haveValuesWith(List.of(Linear.of(high)), List.of(Linear.of(low)))
+        && proves(body, low, high);
   }
 
   /** Gives constants that a term is at most, for every binding of the body. */

@@ -137,6 +137,10 @@ final class DepotProgress {
     return !all.isEmpty() && all.stream().allMatch(excused::test);
   }
 
+  boolean isFarBehind(long program) {
+    return behind.has(program) || (isLate() && !coverage.listed().has(program));
+  }
+
   ProgramSet farBehind(ProgramSet programs) {
     return isLate() ? behind.union(programs.without(coverage.listed())) : behind;
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.CloseTrace;
@@ -387,8 +388,22 @@ final class Frontier implements DepotSource.Owner {
    * further, since it also has the closes of depots that are switched off.
    */
   long slowest(long program, int stream) {
+    return slowest(program, stream, _ -> true);
+  }
+
+  /** The same among the depots that are within reach, and may have much to send for the program. */
+  long slowestCatchingUp(long program, int stream) {
+    return slowest(
+        program,
+        stream,
+        source ->
+            !source.isOutOfReach() && (!source.hasSealed() || source.progress().isFarBehind(program)));
+  }
+
+  private long slowest(long program, int stream, Predicate<DepotSource> among) {
     long heard =
         sources.values().stream()
+            .filter(among)
             .filter(source -> !cuts().isWrittenOff(source.depot()))
             .mapToLong(source -> source.coverage().of(program).mark(stream).through())
             .min()

@@ -21,7 +21,9 @@ import java.util.stream.Stream;
  *
  * <p>A program is held until it next rests if it has overrun its budget of work since it last did.
  * If the twin falls behind and one author's programs are most of the backlog, those are held too. A
- * program that crowds the memory is stopped a little ahead of the slowest depot.
+ * program that crowds the memory is stopped a little ahead of the slowest depot that is still
+ * sending its past. It waits for one that has nothing to send, or is silent, only when the
+ * alternative is to be suspended, since that holds back answers which do not need that depot (I5).
  */
 final class ProgramBudgets {
   /** About half a second. */
@@ -59,9 +61,10 @@ final class ProgramBudgets {
     var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
     if (kennel.isCrowded()) {
       // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
+      boolean forAll = kennel.isNearlyFull();
       evaluations.all().stream()
           .filter(one -> one.leash().crowds() && !isHeld(one.program().id()))
-          .forEach(one -> byStream.put(one.program().id(), stopsOf(one)));
+          .forEach(one -> byStream.put(one.program().id(), stopsOf(one, forAll)));
       byStream.values().removeIf(Map::isEmpty);
       byStream.forEach((program, some) -> stops.put(program, Collections.max(some.values())));
     }
@@ -73,12 +76,13 @@ final class ProgramBudgets {
     return changed;
   }
 
-  /** For each stream that the program reads, unless every depot has closed it for ever. */
-  private SortedMap<Long, Long> stopsOf(Evaluation evaluation) {
+  /** For each stream that the program reads, unless there is no depot to wait for. */
+  private SortedMap<Long, Long> stopsOf(Evaluation evaluation, boolean forAll) {
+    long program = evaluation.program().id();
     var stops = new TreeMap<Long, Long>();
     for (int stream : evaluation.planned().streams()) {
-      stops.put(
-          (long) stream, OldestFirst.leadOf(frontier.slowest(evaluation.program().id(), stream)));
+      long slowest = forAll ? frontier.slowest(program, stream) : frontier.slowestCatchingUp(program, stream);
+      stops.put((long) stream, OldestFirst.leadOf(slowest));
     }
     stops.values().removeIf(stop -> stop == Time.FOR_EVER);
     return stops;

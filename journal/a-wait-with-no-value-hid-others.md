@@ -1,0 +1,15 @@
+# A wait with no value hid the other waits of its rule
+
+**How it showed.** Seed 5070 with `-Dtallymark.replacing=100` lost an answer of a rule that had `bucket(t, 0ms)` inside a negation.
+The same cause gave false alerts for a window such as `u <= max(t + 1h, t + 1h / n)` in a nested or derived negation, for facts with `n = 0`.
+
+**Cause.** A wait whose time has no value asks for nothing. That is right for the body that has the expression, since it then has no binding.
+But the analyzer carried such a time out of that body in two ways. It let the wait stand in for an earlier one of the same stream, and it used what is true of a `bucket`
+only where that has a value to bound the other waits of the rule. Those then asked for nothing too. So a negation was decided too early, or a new row was taken for a late repeat and dropped.
+
+**Fix.** `PartialCalls` finds the calls that may have no value. A wait covers another only if the other has all those calls too, and the bounds of such a time are worked out apart from the rest.
+The proofs that a row fixes its stamp follow the same rule.
+
+**Test.** `UndefinedWaitTest`, and a mutant for each of the two ways. The rule for stamps has no test of its own.
+
+**Cost.** Such a rule may list one more wait. A plan that an earlier build stored keeps its waits until the program is replaced or added again.
