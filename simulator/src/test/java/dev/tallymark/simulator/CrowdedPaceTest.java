@@ -66,7 +66,7 @@ class CrowdedPaceTest {
   void aLongSilenceDelaysAProgramAndDoesNotSuspendIt() {
     Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
     for (int day = 2; day <= 200; day += 2) {
-      scanMany(day * DAY);
+      scanMany(day * DAY, "delivered");
       fleet.close(day * DAY, "d000");
       fleet.world.run(100);
     }
@@ -95,9 +95,9 @@ class CrowdedPaceTest {
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
   }
 
-  private void scanMany(long at) {
+  private void scanMany(long at, String status) {
     String name = " is a long name.".repeat(14) + at;
-    fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", at, "arrive");
+    fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", at, status);
   }
 
   /** Leaves the program no disk at all to grow into. */
@@ -112,7 +112,7 @@ class CrowdedPaceTest {
   private Deployment crowd(String source) {
     Deployment missing = fleet.deploy("missing", source);
     for (int batch = 1; batch <= 50; batch++) {
-      scanMany(batch);
+      scanMany(batch, "arrive");
       fleet.close(batch, "d000", "d001");
       fleet.world.run(100);
     }
