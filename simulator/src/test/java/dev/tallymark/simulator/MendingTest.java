@@ -4,6 +4,9 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
@@ -11,12 +14,17 @@ import dev.tallymark.node.fleet.Deployment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither member of a site has a whole store, but between them they may have every entry. */
 class MendingTest {
   private static final int SCANS = 20;
+  private static final Predicate<byte[]> HEAD =
+      key -> Arrays.equals(key, Space.LOG.key().octet(0).toBytes());
 
   private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
   private final Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
@@ -46,6 +54,72 @@ class MendingTest {
     condemn("d000-b", key -> !entry(3).test(key));
 
     expectEveryFact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void twoStoresThatDoNotKnowWhereTheyEndedAreMendedOnlyWithConsent(String node) {
+    scanAll();
+    condemn("d000-a", HEAD.or(entry(3)).or(entry(15)));
+    condemn("d000-b", HEAD.or(entry(9)));
+    expectStopped();
+
+    site("d000").forEach(member -> fleet.member(member).crash());
+    consentAt(node);
+    expectEveryFact();
+  }
+
+  @Test
+  void consentDoesNotLetASiteGoOnWithoutAnEntryThatATwinHasSeen() {
+    scanAll();
+    fleet.settle();
+    site("d000").forEach(node -> condemn(node, HEAD.or(entry(9))));
+    consentAt("d000-a");
+
+    expectStopped();
+  }
+
+  @Test
+  void consentHoldsOnlyOnce() {
+    scanAll();
+    site("d000").forEach(node -> condemn(node, HEAD));
+    consentAt("d000-a");
+    expectEveryFact();
+
+    assertThat(fleet.member("d000-a").disk().items()).doesNotContainKey(consent().key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 50, 100, 150, 250, 400})
+  void powerCutsInTheMiddleOfItLoseNothing(int millis) {
+    scanAll();
+    condemn("d000-a", entry(3).or(entry(15)));
+    condemn("d000-b", entry(9));
+    for (int round = 1; round <= 4; round++) {
+      site("d000").forEach(node -> fleet.member(node).start());
+      fleet.world.run((long) round * millis);
+      site("d000").forEach(node -> fleet.member(node).powerCut());
+    }
+
+    expectEveryFact();
+  }
+
+  @Test
+  void aMendedLogThatIsDamagedAgainIsMendedAgain() {
+    scanAll();
+    condemn("d000-a", entry(3));
+    condemn("d000-b", entry(9));
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.settle();
+    fleet.scan("later", "d000", 11 * HOUR, "delivered");
+    condemn("d000-a", entry(4));
+    condemn("d000-b", entry(fleet.member("d000-b").node().log().length() - 1));
+    site("d000").forEach(node -> fleet.member(node).start());
+    fleet.settle();
+    long length = fleet.member("d000-a").node().log().length();
+    fleet.scan("later", "d000", 11 * HOUR, "delivered");
+
+    assertThat(fleet.member("d000-a").node().log().length()).as("a retry").isEqualTo(length);
   }
 
   @Test
@@ -95,6 +169,16 @@ class MendingTest {
   private void condemn(String node, Predicate<byte[]> unreadable) {
     fleet.member(node).disk().keepAsDamaged(unreadable);
     fleet.member(node).wipe();
+  }
+
+  private void consentAt(String node) {
+    var items = new TreeMap<>(fleet.member(node).disk().items());
+    items.put(consent().key(), consent().value());
+    fleet.member(node).restore(new FakeDisk.Copy(items));
+  }
+
+  private static Batch.Put consent() {
+    return (Batch.Put) SiteBackup.restoringFromDamagedStores().edits().getFirst();
   }
 
   private static Predicate<byte[]> entry(long position) {
