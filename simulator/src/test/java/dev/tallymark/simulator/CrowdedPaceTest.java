@@ -64,7 +64,9 @@ class CrowdedPaceTest {
 
   @Test
   void aLongSilenceDelaysAProgramAndDoesNotSuspendIt() {
-    Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
+    fleet.tally("t0").disk().setScratchCapacity(13 * MIB);
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
+    fleet.close(1, "d000", "d001");
     for (int day = 2; day <= 200; day += 2) {
       scanMany(day * DAY, "delivered");
       fleet.close(day * DAY, "d000");
