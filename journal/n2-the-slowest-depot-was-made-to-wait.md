@@ -26,3 +26,6 @@ It waits for any other only from 80% of the memory, or of the memory and the dis
 **Not mended.** Beyond 80% a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.
 The same holds for the readers of an arrangement whose rows have no room. Taking more would get the program suspended, which stops the same answers and needs an operator.
 A depot has one place in its log for a whole program, so it cannot send for some rules only. `CrowdedPaceTest` has the first case as a known bug.
+
+A first form of the test for a long silence began with 50,000 long answers, and its program was suspended under the old rule, under the new one, and with no silence at all.
+That workload does not fit its room, so the test now begins from an empty state.
