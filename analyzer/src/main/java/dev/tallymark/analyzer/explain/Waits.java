@@ -1,8 +1,8 @@
 package dev.tallymark.analyzer.explain;
 
-import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.plan.Wait;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,9 @@ final class Waits {
             ? a.stream().equals(b.stream())
                 && (a.owners() instanceof Wait.Every || a.owners().equals(b.owners()))
             : narrow instanceof Wait.Ticks;
-    return sameCloses && Order.leastAtMost(times(narrow), times(wide)) && PartialCalls.haveValuesWith(times(wide), times(narrow));
+    return sameCloses
+        && Order.leastAtMost(times(narrow), times(wide))
+        && PartialCalls.haveValuesWith(times(wide), times(narrow));
   }
 
   private static List<Linear> times(Wait wait) {

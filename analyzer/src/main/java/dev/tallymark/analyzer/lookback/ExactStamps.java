@@ -80,7 +80,8 @@ public final class ExactStamps {
                 wait.through().stream()
                     .anyMatch(
                         bound ->
-                            reached.stream().anyMatch(time -> needs.provesOfWaits(body, bound, time))));
+                            reached.stream()
+                                .anyMatch(time -> needs.provesOfWaits(body, bound, time))));
   }
 
   /** Times that the stamp of every derivation by the rule is at least. */

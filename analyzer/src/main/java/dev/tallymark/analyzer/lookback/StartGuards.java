@@ -190,7 +190,9 @@ public final class StartGuards {
                 way.sure
                     && way.times.stream()
                         .allMatch(
-                            high -> times.stream().anyMatch(low -> needs.provesOfWaits(body, low, high))));
+                            high ->
+                                times.stream()
+                                    .anyMatch(low -> needs.provesOfWaits(body, low, high))));
   }
 
   private String laterPartOf(String relation) {

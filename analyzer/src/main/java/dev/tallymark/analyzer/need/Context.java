@@ -1,9 +1,9 @@
 package dev.tallymark.analyzer.need;
 
-import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.Bounds;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.ValueRanges;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;

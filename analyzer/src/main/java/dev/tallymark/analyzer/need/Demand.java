@@ -1,8 +1,8 @@
 package dev.tallymark.analyzer.need;
 
-import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;

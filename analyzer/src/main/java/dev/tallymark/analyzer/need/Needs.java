@@ -1,11 +1,11 @@
 package dev.tallymark.analyzer.need;
 
-import dev.tallymark.analyzer.bound.PartialCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.bound.ColumnRanges;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.bound.ValueRanges;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Substitution;

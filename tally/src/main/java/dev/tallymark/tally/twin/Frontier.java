@@ -1,6 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.CloseTrace;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -397,7 +397,8 @@ final class Frontier implements DepotSource.Owner {
         program,
         stream,
         source ->
-            !source.isOutOfReach() && (!source.hasSealed() || source.progress().isFarBehind(program)));
+            !source.isOutOfReach()
+                && (!source.hasSealed() || source.progress().isFarBehind(program)));
   }
 
   private long slowest(long program, int stream, Predicate<DepotSource> among) {

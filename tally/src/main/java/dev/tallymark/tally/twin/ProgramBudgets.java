@@ -81,7 +81,8 @@ final class ProgramBudgets {
     long program = evaluation.program().id();
     var stops = new TreeMap<Long, Long>();
     for (int stream : evaluation.planned().streams()) {
-      long slowest = forAll ? frontier.slowest(program, stream) : frontier.slowestCatchingUp(program, stream);
+      long slowest =
+          forAll ? frontier.slowest(program, stream) : frontier.slowestCatchingUp(program, stream);
       stops.put((long) stream, OldestFirst.leadOf(slowest));
     }
     stops.values().removeIf(stop -> stop == Time.FOR_EVER);
