@@ -78,7 +78,9 @@ final class VersionModels {
     return Math.max(version(number).from(), last.requestedStart().start());
   }
 
-  /** The plans of the versions whose closes take the program's progress to where that one begins. */
+  /**
+   * The plans of the versions whose closes take the program's progress to where that one begins.
+   */
   List<Plan> plansLeadingTo(int number) {
     long begins = beginningOf(number);
     boolean isFirst = begins == beginningOf(history().getFirst().number());

@@ -6,8 +6,8 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
-import java.util.List;
 import dev.tallymark.tally.view.View;
+import java.util.List;
 
 /**
  * {@code POST /v1/depots/{name}/write-off}. The operator decides that a site is destroyed. This

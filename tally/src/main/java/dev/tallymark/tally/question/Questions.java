@@ -111,7 +111,8 @@ public final class Questions {
 
   private void awaitGone(List<AnswerFence> fences, int looks, Consumer<Boolean> done) {
     boolean gone =
-        fences.stream().allMatch(it -> catalog.current().revisions().fenceWith(it.token()).isEmpty());
+        fences.stream()
+            .allMatch(it -> catalog.current().revisions().fenceWith(it.token()).isEmpty());
     if (gone || looks == 0) {
       done.accept(gone);
     } else {

@@ -78,7 +78,9 @@ public final class Replacements {
 
   /** Calls back once, with the tally nodes that give no reply. */
   public void findSilentNodes(Consumer<List<String>> done) {
-    context.poll().askProgress(List.of(), ROLL_CALL_MILLIS, replies -> done.accept(replies.silent()));
+    context
+        .poll()
+        .askProgress(List.of(), ROLL_CALL_MILLIS, replies -> done.accept(replies.silent()));
   }
 
   /** How far the program has come at this node, or its start. */
