@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,8 @@ final class Plans {
   private final Host host;
   private final Genesis genesis;
   private final Consumer<Map<Long, CompiledProgram>> replacing;
+  private final CappedRules cappedRules;
+  private final Consumer<List<Suspended>> forbidding;
   private final Clock node;
   private final Clock compiler;
   private final List<Clock> helpers = new ArrayList<>();
@@ -47,8 +50,13 @@ final class Plans {
   private final BorrowedOutputs borrowed;
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
-  /** {@code replacing} is given new plans, by id, for all programs whose stored ones cannot run. */
-  Plans(Host host, Genesis genesis, Consumer<Map<Long, CompiledProgram>> replacing) {
+  /**
+   * {@code replacing} is given new plans, by id, for all programs whose stored ones cannot run.
+   * {@code forbidding} is given all runs that a cap forbids, just after the twins hear of them.
+   */
+  Plans(Host host, Genesis genesis, Consumer<Map<Long, CompiledProgram>> replacing, Consumer<List<Suspended>> forbidding) {
+    this.forbidding = forbidding;
+    cappedRules = new CappedRules(genesis);
     this.replacing = replacing;
     this.host = host;
     this.genesis = genesis;
@@ -133,10 +141,12 @@ final class Plans {
           .ifPresent(plan -> replacements.put(program.id(), plan));
     }
     boolean someAreUnusable = fleet.runs().anyMatch(run -> !of(run).knowsOutputs());
+    List<Suspended> forbidden = cappedRules.brokenIn(fleet);
     node.after(
         0,
         () -> {
           compiled.accept(fleet);
+          forbidding.accept(forbidden);
           if (someAreUnusable) {
             borrowed.ask(fleet.tallies());
           }

@@ -59,6 +59,7 @@ import java.util.stream.Collectors;
 public final class TallyNode implements Tally {
   private static final long LANE_CHANGE_MILLIS = 1_000;
   private static final long ASK_AGAIN_MILLIS = 100;
+  private static final long FORBID_AGAIN_MILLIS = 1_000;
   private static final long CONFIRM_AGAIN_MILLIS = 1_000;
 
   private final Host host;
@@ -86,6 +87,9 @@ public final class TallyNode implements Tally {
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
 
+  private List<Suspended> forbidden = List.of();
+  private boolean forbidsAgain;
+
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
   }
@@ -96,7 +100,7 @@ public final class TallyNode implements Tally {
 
     genesis.schemas().follow(catalog);
     genesis.knownStatics().follow(catalog);
-    plans = new Plans(host, genesis, this::replacePlans);
+    plans = new Plans(host, genesis, this::replacePlans, this::forbid);
     plans.hasten(catalog.current());
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
@@ -359,6 +363,22 @@ public final class TallyNode implements Tally {
 
   private void replacePlans(Map<Long, CompiledProgram> newPlans) {
     replanner.follow(newPlans);
+  }
+
+  /** It is repeated, since a twin may be on its way here, or be copied from one that still runs. */
+  private void forbid(List<Suspended> runs) {
+    forbidden = runs;
+    runs.forEach(this::suspendHere);
+    if (!runs.isEmpty() && !forbidsAgain) {
+      forbidsAgain = true;
+      host.clock()
+          .after(
+              FORBID_AGAIN_MILLIS,
+              () -> {
+                forbidsAgain = false;
+                forbid(forbidden);
+              });
+    }
   }
 
   private void stopEverywhere(Deployment run, String reason) {

@@ -48,8 +48,10 @@ class AbuseIT {
     eve.insist("DELETE", "/v1/programs/pins", "").is(204);
     eve.insist("POST", "/v1/ask", pins(64, 128)).is(403);
     eve.insist("POST", "/v1/ask", pins(36, 100)).is(200);
-    assertThat(admin.get("/v1/blinding").is(200).json().at("/guesses/0/made").asInt())
-        .isEqualTo(100);
+    assertThat(admin.get("/v1/blinding").is(200).json().get("guesses").valueStream())
+        .filteredOn(one -> one.get("author").asString().equals("eve"))
+        .map(one -> one.get("made").asInt())
+        .containsExactly(100);
 
     admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"eve\", \"guesses\": null}").is(200);
     eve.insist("POST", "/v1/ask", pins(64, 128)).is(200);
@@ -106,16 +108,36 @@ class AbuseIT {
   }
 
   @Test
-  @KnownBug("it still takes blinded values apart")
   void aCapAlsoStopsAProgramThatWasRunningBeforeIt() throws Exception {
     Node bob = admin.as(token("bob", "\"analyst\""));
     bob.insist(
         "PUT", "/v1/programs/early", HEAD + "o(t, substr(p, 0, 1)) :- scan{parcel: p, at: t}.");
     admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"bob\", \"values\": 1000}").is(200);
 
-    assertThat(bob.get("/v1/programs/early").is(200).json().has("suspended"))
-        .as("it still takes blinded values apart")
-        .isTrue();
+    Shell.eventually(
+        "its suspension", () -> bob.get("/v1/programs/early").is(200).json().has("suspended"));
+    // Its rules must not run as a probe either.
+    bob.insist("POST", "/v1/programs/early/why", why("N")).is(403);
+  }
+
+  @Test
+  void underACapTheRowOfAWhyIsAGuess() throws Exception {
+    String source = HEAD + "o(t, p) :- scan{parcel: p, at: t, status: \"lost\"}.";
+    assertThat(admin.insist("PUT", "/v1/programs/lost", source).status()).isIn(200, 201);
+    Node cat = admin.as(token("cat", "\"analyst\""));
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"cat\", \"guesses\": 2}").is(200);
+    cat.insist("POST", "/v1/programs/lost/why", why("P0")).is(200);
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"cat\", \"values\": 0}").is(200);
+
+    cat.insist("POST", "/v1/programs/lost/why", why("P1")).is(200);
+    cat.insist("POST", "/v1/programs/lost/why", why("P2")).is(200);
+    cat.insist("POST", "/v1/programs/lost/why", why("P3")).is(403);
+    cat.insist("POST", "/v1/programs/lost/why", why("P1")).is(200);
+    cat.insist("POST", "/v1/programs/lost/why", "{\"relation\": \"o\", \"row\": {\"t\": 7}}").is(200);
+  }
+
+  private static String why(String symbol) {
+    return "{\"relation\": \"o\", \"row\": {\"s\": \"%s\"}}".formatted(symbol);
   }
 
   private List<String> audit(String node) throws Exception {

@@ -28,7 +28,7 @@ final class GuessGate {
       if (guesses.takesApart().isPresent()) {
         throw new Problem(
             403,
-            ("A cap bounds the blinded values that you may have disclosed, so your rules may only"
+            ("A cap bounds the blinded values that you may have disclosed, so rules that you run may only"
                     + " output such a value whole, or test it for equality with a stored value or a"
                     + " constant. This does more: %s")
                 .formatted(guesses.takesApart().get()));

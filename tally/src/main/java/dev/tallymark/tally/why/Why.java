@@ -3,6 +3,7 @@ package dev.tallymark.tally.why;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Program;
@@ -22,6 +23,7 @@ import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.why.Explanation.Verdict;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -141,6 +143,7 @@ public final class Why {
     try {
       VerdictProbe probe =
           probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row));
+      caller.charge(probes.compute(() -> guessesOf(probe)));
       Probes.Outcome outcome =
           probes.run(
               probe.program(),
@@ -175,6 +178,17 @@ public final class Why {
       }
     }
     return derived(output, answers, tree);
+  }
+
+  /**
+   * The verdict shows whether a depot has a blinded value that the row names, with nothing being
+   * disclosed. The program's own constants were its author's guesses.
+   */
+  private Guesses guessesOf(VerdictProbe probe) {
+    Guesses own = Guesses.of(subject.program());
+    var given = new LinkedHashSet<>(Guesses.of(probe.program()).atBlinded());
+    own.atBlinded().forEach(given::remove);
+    return new Guesses(List.of(), List.copyOf(given), own.takesApart());
   }
 
   private boolean isDerivedByThisVersion(VerdictProbe probe, ProbeRows rows) {

@@ -1,0 +1,99 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
+import dev.tallymark.node.fleet.Lane;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cap is set while a program runs that spells blinded values out with nothing disclosed. */
+class LateCapTest {
+  private static final String HEAD = ".decl o(t: time)\n.output o\n";
+  private static final String SPELLS =
+      HEAD + "o(t) :- scan{parcel: p, at: t}, substr(p, 0, 1) = \"N\".";
+  private static final String WHOLE = HEAD + "o(t) :- scan{parcel: p, at: t}, p != \"P\".";
+
+  private final ScriptedFleet fleet = ScriptedFleet.blinded(1, 3, 2);
+  private int scans;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"author eve", "program spells", DisclosureCap.FLEET})
+  void itAloneIsSuspendedUntilTheCapIsLifted(String scope) {
+    deploy("spells", SPELLS, "eve");
+    deploy("whole", WHOLE, "eve");
+    deploy("admins", SPELLS, Bearer.ADMIN);
+    scan();
+    cap(scope, OptionalLong.of(1_000));
+    scan();
+
+    assertThat(fleet.tally("t2").node().suspended(program("spells")))
+        .get()
+        .asString()
+        .contains("only whole");
+    assertThat(answers("spells")).isEqualTo(1);
+    assertThat(answers("whole")).isEqualTo(2);
+    assertThat(answers("admins")).isEqualTo(2);
+
+    cap(scope, OptionalLong.empty());
+    resume();
+    assertThat(answers("spells")).isEqualTo(2);
+  }
+
+  @Test
+  void neitherResumingNorAnotherLaneNorLostDisksGiveOneMoreAnswer() {
+    deploy("spells", SPELLS, "eve");
+    scan();
+    cap(DisclosureCap.ofAuthor("eve"), OptionalLong.of(0));
+    scan();
+
+    resume();
+    assertThat(answers("spells")).isEqualTo(1);
+    fleet.catalog.apply(
+        new Change.SetPriority(program("spells").id(), Lane.BACKGROUND, Optional.empty()));
+    assertThat(answers("spells")).isEqualTo(1);
+    for (String node : List.of("t0", "t1")) {
+      fleet.wipeAndStart(node);
+      fleet.world.run(30_000);
+      assertThat(answers("spells")).isEqualTo(1);
+    }
+  }
+
+  private void deploy(String name, String source, String author) {
+    fleet.catalog.apply(new Change.AddProgram(name, source, 0, true, author));
+    fleet.settle();
+  }
+
+  private void resume() {
+    fleet.catalog.apply(new Change.ResumeProgram(program("spells").id(), 1, Optional.empty()));
+  }
+
+  private void cap(String scope, OptionalLong values) {
+    fleet.catalog.apply(new Change.CapDisclosures(scope, values));
+    fleet.settle();
+  }
+
+  private void scan() {
+    scans++;
+    fleet.scan("N" + scans, "d000", scans * HOUR, "arrive");
+    fleet.close(scans * HOUR, "d000");
+    fleet.settle();
+  }
+
+  private Deployment program(String name) {
+    return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  private int answers(String name) {
+    return fleet.answers("t2", program(name)).size();
+  }
+}
