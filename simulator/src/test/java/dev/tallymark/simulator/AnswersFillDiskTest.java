@@ -52,6 +52,29 @@ class AnswersFillDiskTest {
     assertThat(fleet.tally("t2").node().suspended(hog)).isEmpty();
   }
 
+  @Test
+  @KnownBug("its checkpoints may fill the disk")
+  void aProgramWhoseSavedStateWouldTakeTheLastRoomIsSuspended() {
+    // It keeps 1 MB for each scan, and answers nothing.
+    String source =
+        """
+        .decl kept(at: time, text: symbol)
+        kept(t, cat(to_string(t), to_string(n), "%s")) :- scan{at: t}, m = count : { scan{at: t} }, n = range(m, m + 50).
+        .decl o(at: time)
+        .output o
+        o(t) :- kept(t, s), customs{action: s}.
+        """
+            .formatted("x".repeat(20_000));
+    Deployment keeper = deploy("keeper", source, "eve");
+    fleet.tally("t0").disk().setFreeBytes(8 << 20);
+    scan(12);
+    fleet.world.run(120_000);
+
+    assertThat(fleet.tally("t0").node().suspended(keeper))
+        .as("its checkpoints may fill the disk")
+        .isPresent();
+  }
+
   private Deployment deploy(String name, String source, String author) {
     fleet.catalog.apply(new Change.AddProgram(name, source, 0, true, author));
     fleet.settle();

@@ -145,6 +145,49 @@ class LongRepliesIT {
     }
   }
 
+  @Test
+  void manyAuditsOfALargeEntryThatNobodyReadsEndNoDepot() throws Exception {
+    Node owner = cluster.node("d000-a");
+    String body =
+        IntStream.range(0, 40)
+            .mapToObj(i -> Cluster.scan("P".repeat(60_000), "d000", i))
+            .collect(joining());
+    owner.insist("POST", "/v1/facts/scan", body).is(200);
+    URI url = URI.create(owner.url());
+    String call = "GET /v1/facts/scan HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n";
+    var idle = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 150; i++) {
+        idle.add(new Socket(url.getHost(), url.getPort()));
+      }
+      for (Socket socket : idle) {
+        socket.getOutputStream().write(call.formatted(owner.token()).getBytes(UTF_8));
+      }
+      for (Socket socket : idle) {
+        socket.setSoTimeout(120_000);
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+      }
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
+    assertThat(owner.insist("GET", "/v1/facts/scan", "").is(200).text().lines().filter(line -> line.contains("PPPP")).count()).isEqualTo(40);
+  }
+
+  @Test
+  void aDepotMakesNoSymbolThatItsHeapHasNoRoomToCopy() throws Exception {
+    cluster.node("d000-a").insist("POST", "/v1/facts/scan", Cluster.scan("Q", "d000", 500)).is(200);
+    String source =
+        ".decl o(s: symbol)\n.output o\no(replace(\"%s\", \"x\", cat(r, \"%s\"))) :- scan{route: r, at: 500}."
+            .formatted("x".repeat(1000), "y".repeat(3000));
+    assertThat(tally.insist("PUT", "/v1/programs/maker", source).status()).isIn(200, 201);
+
+    Shell.eventually("its suspension", () -> tally.get("/v1/programs/maker").json().has("suspended"));
+    assertThat(tally.get("/v1/programs/maker").json().get("suspended").asString())
+        .contains("made a symbol of more than 2 MiB");
+  }
+
   private static void deploy(String name, String source, int answers) throws Exception {
     String path = "/v1/programs/" + name;
     assertThat(tally.insist("PUT", path, source).status()).isIn(200, 201);

@@ -13,7 +13,10 @@ import java.util.function.IntUnaryOperator;
 /** The functors that make symbols. They burn fuel by the length of what they make. */
 final class Texts {
   static final int BYTES_PER_FUEL = 16;
-  private static final int LONGEST = 16 << 20;
+  /** Every lane and worker may be making one, with several copies that no quota has seen yet. */
+  private static final int LONGEST_MIB = Math.clamp(Runtime.getRuntime().maxMemory() / 48 >> 20, 2, 16);
+
+  private static final int LONGEST = LONGEST_MIB << 20;
 
   private final Machine machine;
   private final Symbols symbols;
@@ -30,7 +33,7 @@ final class Texts {
         length += symbols.length(r[part]);
       }
       if (length > LONGEST) {
-        throw new Runaway("cat made a symbol of more than 16 MiB");
+        throw new Runaway("cat made a symbol of more than " + LONGEST_MIB + " MiB");
       }
       machine.charge(parts.length / 2 + length / BYTES_PER_FUEL);
       byte[] joined = new byte[(int) length];
@@ -80,7 +83,7 @@ final class Texts {
     for (int at = search.find(text, 0); at >= 0; at = search.find(text, from)) {
       machine.charge(1 + inserted.length / BYTES_PER_FUEL);
       if ((long) result.size() + inserted.length + text.length - from > LONGEST) {
-        throw new Runaway("replace made a symbol of more than 16 MiB");
+        throw new Runaway("replace made a symbol of more than " + LONGEST_MIB + " MiB");
       }
       result.write(text, from, at - from);
       result.writeBytes(inserted);

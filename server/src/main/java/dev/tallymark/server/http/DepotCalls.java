@@ -38,6 +38,7 @@ final class DepotCalls {
 
   private final Budget factMemory = Budget.ofHeap(FACTS_SHARE_OF_HEAP);
   private final Budget rowMemory = Budget.ofHeap(ROWS_SHARE_OF_HEAP);
+  private final ReadTurns pageTurns = new ReadTurns();
   private final String depot;
   private final Supplier<Schema> schemas;
   private final Supervisor<Depot> supervisor;
@@ -345,14 +346,21 @@ final class DepotCalls {
   }
 
   void audit(Exchange exchange) {
+    pageTurns.join(exchange);
     withStream(
         exchange, stream -> page(new Session<>(exchange, supervisor), stream, Optional.empty()));
   }
 
   private void page(Session<Depot> session, int stream, Optional<byte[]> from) {
+    // A page has a whole entry of the log, which may be as large as a request.
+    pageTurns.take(session.exchange(), () -> read(session, stream, from));
+  }
+
+  private void read(Session<Depot> session, int stream, Optional<byte[]> from) {
     session.<Optional<Depot.Page>>await(
         (machines, done) -> machines.role().facts(stream, from, done),
         page -> {
+          pageTurns.end(session.exchange());
           if (page.isEmpty()) {
             throw Problem.unavailable("it cannot be sure that it has every acknowledged fact");
           }

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.tally.Tally;
 
@@ -16,6 +17,9 @@ final class PlanRoom {
   private static final int PARTS_FOR_ONE_AUTHOR = 8;
   private static final int PARTS_FOR_ALL = 6;
 
+  private static final int PARTS_FOR_ONE_ASKER = 16;
+  private static final int PARTS_FOR_QUESTIONS = 12;
+
   private PlanRoom() {}
 
   /** Refuses an analyst's call unless there is room for one more plan. */
@@ -29,6 +33,20 @@ final class PlanRoom {
           409,
           "There is no room for this program's plan on the tally nodes' heap. Delete some programs first.");
     }
+  }
+
+  /** Questions have room of their own, so that deployed programs never keep one out. */
+  static boolean fitsAsQuestion(Fleet fleet, String author, StoredPlan plan, long heapBytes) {
+    long own = 0;
+    long all = 0;
+    for (Deployment question : QuestionName.among(fleet)) {
+      long bytes = question.options().plan().map(StoredPlan::unpackedBytes).orElse(0);
+      all += bytes;
+      own += question.author().equals(author) ? bytes : 0;
+    }
+    return all == 0
+        || (HEAP_BYTES_A_BYTE * (own + plan.unpackedBytes()) <= heapBytes / PARTS_FOR_ONE_ASKER
+            && HEAP_BYTES_A_BYTE * (all + plan.unpackedBytes()) <= heapBytes / PARTS_FOR_QUESTIONS);
   }
 
   static boolean fits(Fleet fleet, String author, StoredPlan plan, long heapBytes) {

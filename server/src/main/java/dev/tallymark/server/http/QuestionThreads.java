@@ -203,7 +203,13 @@ final class QuestionThreads {
     public Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner) {
       FleetProfile fleet =
           await((node, done) -> done.accept(node.tally().profile(Lane.BACKGROUND)));
-      return compiler.accept(client, source, fleet, planner);
+      Accepted accepted = compiler.accept(client, source, fleet, planner);
+      if (!PlanRoom.fitsAsQuestion(fleet(), author(), accepted.compiled().plan(), Runtime.getRuntime().maxMemory())) {
+        throw new QuestionFailed(
+            QuestionFailed.Kind.UNAVAILABLE,
+            "The plans of the questions under way leave no room for this one's. Ask again later.");
+      }
+      return accepted;
     }
   }
 }

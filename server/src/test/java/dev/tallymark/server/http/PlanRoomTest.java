@@ -11,23 +11,25 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.QuestionName;
 import org.junit.jupiter.api.Test;
 
 class PlanRoomTest {
+  private final Schema schema =
+      Language.schema(new Source("schema.dl", ".stream ping(depot: symbol owner, at: time clock)"))
+          .orElseThrow();
+  private final String source =
+      ".decl o(s: symbol)\n.output o\no(\"%s\") :- ping(_, _).".formatted("x".repeat(10_000));
+  private final CompiledProgram compiled =
+      CompiledProgram.compile(schema, 1, new Source("p.dl", source), StartPoint.BEGINNING)
+          .orElseThrow();
+  private final FakeCatalog catalog =
+      new FakeCatalog(new World(1), SmallFleet.genesis(schema, 1, 0, 1, 1));
+
   @Test
   void plansCountUncompressedAndOneAuthorLeavesRoomForOthers() {
-    Schema schema =
-        Language.schema(
-                new Source("schema.dl", ".stream ping(depot: symbol owner, at: time clock)"))
-            .orElseThrow();
-    String source =
-        ".decl o(s: symbol)\n.output o\no(\"%s\") :- ping(_, _).".formatted("x".repeat(10_000));
-    CompiledProgram compiled =
-        CompiledProgram.compile(schema, 1, new Source("p.dl", source), StartPoint.BEGINNING)
-            .orElseThrow();
     assertThat(compiled.plan().unpackedBytes()).isGreaterThan(10 * compiled.plan().bytes());
     long heap = 3L * 8 * 3 * compiled.plan().unpackedBytes();
-    var catalog = new FakeCatalog(new World(1), SmallFleet.genesis(schema, 1, 0, 1, 1));
 
     for (int i = 0; i < 3; i++) {
       assertThat(PlanRoom.fits(catalog.fleet(), "eve", compiled.plan(), heap)).isTrue();
@@ -36,5 +38,23 @@ class PlanRoomTest {
 
     assertThat(PlanRoom.fits(catalog.fleet(), "eve", compiled.plan(), heap)).isFalse();
     assertThat(PlanRoom.fits(catalog.fleet(), "ann", compiled.plan(), heap)).isTrue();
+  }
+
+  @Test
+  void questionsHaveRoomOfTheirOwn() {
+    long heap = 3L * 16 * 3 * compiled.plan().unpackedBytes();
+    for (int i = 0; i < 10; i++) {
+      catalog.apply(new Change.AddProgram("p" + i, source, 0, true, "eve").with(compiled));
+    }
+    assertThat(PlanRoom.fitsAsQuestion(catalog.fleet(), "eve", compiled.plan(), 1)).isTrue();
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(PlanRoom.fitsAsQuestion(catalog.fleet(), "eve", compiled.plan(), heap)).isTrue();
+      String name = new QuestionName("t0", i, QuestionName.ASK).toString();
+      catalog.apply(new Change.AddProgram(name, source, 0, true, "eve").with(compiled));
+    }
+
+    assertThat(PlanRoom.fitsAsQuestion(catalog.fleet(), "eve", compiled.plan(), heap)).isFalse();
+    assertThat(PlanRoom.fitsAsQuestion(catalog.fleet(), "ann", compiled.plan(), heap)).isTrue();
   }
 }
