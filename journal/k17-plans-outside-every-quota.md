@@ -10,4 +10,7 @@
 
 **Cost.** With 1 GiB of heap, one name has room for about 8,000 ordinary programs, and then gets 409.
 
-**Still open.** The plans of questions are not refused, and deploys that are under way together are not counted against each other. The watchdog still misses a fast step and a restore. No input that ends a node in those ways is known, so there is no test of them.
+**Still open.** Deploys and questions that are under way together are not counted against each other. The watchdog still misses a fast step and a restore. No input that ends a node in those ways is known, so there is no test of them.
+
+## Attempts to break it
+By reading, one analyst's 192 questions could hold plans of 2 MiB each. Questions now have a share of the heap of their own, and get 503 beyond it (`PlanRoomTest`).

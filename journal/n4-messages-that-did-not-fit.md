@@ -10,3 +10,6 @@ The other senders were read too. Each cuts its messages to a size, or sends one 
 **Test.** `LargeMessagesTest` and `LongDefaultsTest`.
 
 **Cost.** A request whose facts take over 24 MiB with their defaults gets 413. A held row of over 2 MiB is not shown. An entry that an earlier build logged, and that fits no message, is not mended.
+
+## Attempts to break it
+Those senders whose messages grow with facts, tuples or tokens were read again: shared extracts, arranged rows, derived tuples, disclosures both ways, previews, catching up, mending, copies, ledgers and pages of an audit. None was found to pass a frame, and wide rows of long blinded values halted no node of a real fleet.

@@ -10,3 +10,10 @@ The copy behind `held` is bounded, and an engine no longer keeps the buffer of i
 **Test.** `LongSymbolsTest`.
 
 **Cost.** Saved engines that have long symbols cannot be read by an earlier build. Older ones are still read. On a heap under 320 MiB, a tuple may have a sixteenth of the heap in place of 20 MiB.
+
+## Attempts to break it
+Rows of 8 and 200 long columns, blinded or not, and 16 programs with 15 MB answers in two lanes ended no node.
+But eight programs that each made symbols of 7 MB ended a depot with 128 MiB of heap, in about half of the tries. Several threads were making one at once, and a quota sees a symbol only afterwards. A lower limit on tuples did not help.
+
+A symbol that `cat` or `replace` makes may now have a forty-eighth of the heap, from 2 to 16 MiB. That depot then survived 40 such programs, with symbols just under the limit.
+`LongRepliesIT` shows the limit. It costs nothing on a heap of 768 MiB or more.

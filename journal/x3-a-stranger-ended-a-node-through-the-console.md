@@ -9,3 +9,6 @@
 **Tests.** `RoutesTest`.
 
 **Cost.** Nothing.
+
+## Attempts to break it
+Thousands of connections with pipelined calls for the script, unfinished lines and headers of 64 KiB, or 21,000 parameters ended no node. The last three kept a depot with 128 MiB from answering a new connection within 3 s while they lasted, which is the known issue that strangers share its thread.

@@ -11,3 +11,9 @@ An audit of facts is written in the same way. A stopped program is dropped at on
 **Test.** `LongRepliesIT` and `ReplyMemoryTest`.
 
 **Cost.** Under load a page is shorter or gets 429, a subscriber of long answers may be cut off and has to resume, and a question may end with 429. A long reply is chunked. Its speed was not measured.
+
+## Attempts to break it
+Unread replies to 1,500 calls of `held`, and to 400 for a large program, ended no node.
+But 200 audits at once of facts that had come in one request of 4 MB ended a depot with 128 MiB. A page has a whole entry of the log, and all were read before the first was counted.
+
+A depot now reads one page at a time (`ReadTurns`), which `LongRepliesIT` shows. So while a page waits for a partner that is down, the other audits wait behind it.

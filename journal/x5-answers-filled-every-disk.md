@@ -11,3 +11,6 @@ The audit log cuts addresses short and sums up floods of forbidden calls. Once i
 
 **Cost.** Such a program has to be resumed. On a disk of under 3 GiB that begins when a third of the room has gone. Tally nodes have a new kind of inquiry.
 Checkpoints, and outboxes that wait for a node that is down, are not counted.
+
+## Attempts to break it
+A program that keeps much and answers nothing is not suspended on a disk that is nearly full. `AnswersFillDiskTest` has that as a known bug. No fix was tried, and outboxes have no test.

@@ -10,4 +10,12 @@ Under a cap, `BlindedUses` finds any use of a blinded value other than whole, wh
 **Test.** `GuessesTest` and `AbuseIT`.
 
 **Cost.** An analyst's 1,001st different guess gets 403 until the admin raises the limit, and so does a test of a prefix under any cap. A call with new guesses makes one more change of the catalog, which gets 503 while a voter runs an older build.
-Programs that ran before a cap was set go on, and the row that is given to `why` is not counted.
+
+## Attempts to break it
+Two ways round a cap were left. A program that was added before the cap went on, and `why` told whether a depot had any parcel that its row named, as often as one liked.
+
+Now each tally node finds such programs when it loads plans (`CappedRules`), and suspends them in the step in which its twins hear of them, so resuming gives no answer either.
+The row of a `why` is charged as a guess, and rules that take a blinded value apart do not run as a capped caller's probe. `LateCapTest`, its mutant and `AbuseIT` show both.
+
+**Cost.** A cap, the fleet's too, suspends analysts' running programs that test a prefix. The catalog does not know who is an admin by OIDC, so their earlier programs are suspended as well.
+The constants of a program that was added before the cap are not charged; its source bounds them.

@@ -12,3 +12,6 @@ A node that has been removed may no longer propose an expiry or draw on a cap, a
 
 **Cost.** A script that retires a depot with a scanner's token, or under a wall clock with the depot's, gets 403. A twin reads each row and seal twice, which was not measured.
 A thief can still spoil or suspend the programs that read their depot, and the tap can still create a new file.
+
+## Attempts to break it
+With a depot's token, a close just short of for ever got 400, and one for ever and ahead got 403. The wall-clock scenario of the independent check, in which a depot leaves, still passes. `MandateTest` now covers the removed node.

@@ -38,6 +38,14 @@ class MandateTest {
   }
 
   @Test
+  void aNodeThatIsAtNoSiteNeitherExpiresFactsNorDrawsOnACap() {
+    for (Change change : List.of(new Change.Expire(1, 1), new Change.DrawDisclosures("fleet", 1, 1, 1))) {
+      assertThat(may("d000-a", "d000-a", change)).as("%s", change).isTrue();
+      assertThat(may("d000-z", "d000-z", change)).as("%s", change).isFalse();
+    }
+  }
+
+  @Test
   void aDepotHasNoVoiceInRaftAndOpensNoFlow() {
     for (Topic topic : List.of(Topic.RAFT, Topic.FLOW_REPLY, Topic.WAITING)) {
       assertThat(Mandate.covers(fleet, new Envelope("d000-a", "t0", topic, new byte[0]))).isFalse();

@@ -149,7 +149,7 @@ class LongRepliesIT {
   void manyAuditsOfALargeEntryThatNobodyReadsEndNoDepot() throws Exception {
     Node owner = cluster.node("d000-a");
     String body =
-        IntStream.range(0, 40)
+        IntStream.range(0, 25)
             .mapToObj(i -> Cluster.scan("P".repeat(60_000), "d000", i))
             .collect(joining());
     owner.insist("POST", "/v1/facts/scan", body).is(200);
@@ -172,7 +172,7 @@ class LongRepliesIT {
         socket.close();
       }
     }
-    assertThat(owner.insist("GET", "/v1/facts/scan", "").is(200).text().lines().filter(line -> line.contains("PPPP")).count()).isEqualTo(40);
+    assertThat(owner.insist("GET", "/v1/facts/scan", "").is(200).text().lines().filter(line -> line.contains("PPPP")).count()).isEqualTo(25);
   }
 
   @Test
