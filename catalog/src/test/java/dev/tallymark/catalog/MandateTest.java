@@ -39,7 +39,8 @@ class MandateTest {
 
   @Test
   void aNodeThatIsAtNoSiteNeitherExpiresFactsNorDrawsOnACap() {
-    for (Change change : List.of(new Change.Expire(1, 1), new Change.DrawDisclosures("fleet", 1, 1, 1))) {
+    for (Change change :
+        List.of(new Change.Expire(1, 1), new Change.DrawDisclosures("fleet", 1, 1, 1))) {
       assertThat(may("d000-a", "d000-a", change)).as("%s", change).isTrue();
       assertThat(may("d000-z", "d000-z", change)).as("%s", change).isFalse();
     }

@@ -54,7 +54,11 @@ final class Plans {
    * {@code replacing} is given new plans, by id, for all programs whose stored ones cannot run.
    * {@code forbidding} is given all runs that a cap forbids, just after the twins hear of them.
    */
-  Plans(Host host, Genesis genesis, Consumer<Map<Long, CompiledProgram>> replacing, Consumer<List<Suspended>> forbidding) {
+  Plans(
+      Host host,
+      Genesis genesis,
+      Consumer<Map<Long, CompiledProgram>> replacing,
+      Consumer<List<Suspended>> forbidding) {
     this.forbidding = forbidding;
     cappedRules = new CappedRules(genesis);
     this.replacing = replacing;

@@ -133,7 +133,8 @@ class AbuseIT {
     cat.insist("POST", "/v1/programs/lost/why", why("P2")).is(200);
     cat.insist("POST", "/v1/programs/lost/why", why("P3")).is(403);
     cat.insist("POST", "/v1/programs/lost/why", why("P1")).is(200);
-    cat.insist("POST", "/v1/programs/lost/why", "{\"relation\": \"o\", \"row\": {\"t\": 7}}").is(200);
+    cat.insist("POST", "/v1/programs/lost/why", "{\"relation\": \"o\", \"row\": {\"t\": 7}}")
+        .is(200);
   }
 
   private static String why(String symbol) {

@@ -172,7 +172,15 @@ class LongRepliesIT {
         socket.close();
       }
     }
-    assertThat(owner.insist("GET", "/v1/facts/scan", "").is(200).text().lines().filter(line -> line.contains("PPPP")).count()).isEqualTo(25);
+    assertThat(
+            owner
+                .insist("GET", "/v1/facts/scan", "")
+                .is(200)
+                .text()
+                .lines()
+                .filter(line -> line.contains("PPPP"))
+                .count())
+        .isEqualTo(25);
   }
 
   @Test
@@ -183,7 +191,8 @@ class LongRepliesIT {
             .formatted("x".repeat(1000), "y".repeat(3000));
     assertThat(tally.insist("PUT", "/v1/programs/maker", source).status()).isIn(200, 201);
 
-    Shell.eventually("its suspension", () -> tally.get("/v1/programs/maker").json().has("suspended"));
+    Shell.eventually(
+        "its suspension", () -> tally.get("/v1/programs/maker").json().has("suspended"));
     assertThat(tally.get("/v1/programs/maker").json().get("suspended").asString())
         .contains("made a symbol of more than 2 MiB");
   }

@@ -13,8 +13,10 @@ import java.util.function.IntUnaryOperator;
 /** The functors that make symbols. They burn fuel by the length of what they make. */
 final class Texts {
   static final int BYTES_PER_FUEL = 16;
+
   /** Every lane and worker may be making one, with several copies that no quota has seen yet. */
-  private static final int LONGEST_MIB = Math.clamp(Runtime.getRuntime().maxMemory() / 48 >> 20, 2, 16);
+  private static final int LONGEST_MIB =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 48 >> 20, 2, 16);
 
   private static final int LONGEST = LONGEST_MIB << 20;
 

@@ -204,7 +204,8 @@ final class QuestionThreads {
       FleetProfile fleet =
           await((node, done) -> done.accept(node.tally().profile(Lane.BACKGROUND)));
       Accepted accepted = compiler.accept(client, source, fleet, planner);
-      if (!PlanRoom.fitsAsQuestion(fleet(), author(), accepted.compiled().plan(), Runtime.getRuntime().maxMemory())) {
+      if (!PlanRoom.fitsAsQuestion(
+          fleet(), author(), accepted.compiled().plan(), Runtime.getRuntime().maxMemory())) {
         throw new QuestionFailed(
             QuestionFailed.Kind.UNAVAILABLE,
             "The plans of the questions under way leave no room for this one's. Ask again later.");
