@@ -16,7 +16,7 @@ We did not just start the new version earlier. That is simpler, but gives rows f
 
 - Such a run evaluates about three times the rules until the last old window ends. Then the depots send nothing more for them, unless the waits come from a table and so have no known end.
 - It reads the old version's look-back too, and the replacement gets 422 if that has expired. Its `progress` also waits for the streams of the old rules.
-- To `restore` a version gets 422 if the rules before it may be waiting, and use a part of the schema that it does not see. Its source can be put as a replacement instead, with any change to the text: the very same text keeps its old schema.
+- To `restore` a version gets 422 if the rules before it may be waiting, and use a part of the schema that it does not see. Its source can be put as a replacement instead, which then sees the newest schema.
 - A predecessor whose waits have no known end needs its whole look-back whenever a later run is planned. Once that has expired, a replacement, a resume or a change of priority gets 422, even if the new rules are bounded, and the program must be added again.
 - A run's start point in the catalog may now hold the sources of its predecessors, which an earlier build cannot read.
 
@@ -29,9 +29,11 @@ We did not just start the new version earlier. That is simpler, but gives rows f
   The promise check once missed three such rows. Its record was not kept, but that scenario does resume programs and change their priority.
   Both ways now make the same plan, which `ReplannedHandoverTest` checks, also with a predecessor under a later schema. The cost is that such a run reads the old look-back again.
 - **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean.
-- **The advice for a refused `restore` led back to the same 422,** and is corrected.
+- **To put an earlier text again got the 422 of a `restore`,** whose advice was to do just that. Such a text was always read under its old schema. It is now read under the newest if it is refused for that reason, and `ReplaceIT` shows it.
+  A `restore` is still refused there, since a count of whole facts would change its meaning unasked. One text can now stand for two revisions, so a resume and a `restore` go by the version's own revision, and no longer by its text.
 - Some 200 seeds of three versions in a row, with the last planned again, lost nothing. `HandoverTest` keeps 40. Of 1,300 pairs of other shapes, none was refused or gave a wrong row. One lost rows that the old rules derive from a fact after `T`, which is the limit above.
 
-**The checks.** The first promise check called a handed-over row an answer "from a version that began after the answer's time". That was wrong: V1 says that a row which both versions derive comes once, and this is its only chance.
+**The checks.** `ReplaceIT` had expected the loss of `B`, last seen at 10 h, when 24 h became 2 h at 26 h. Both versions derive it, so it now expects that alert.
+The first promise check called a handed-over row an answer "from a version that began after the answer's time". That was wrong: V1 says that a row which both versions derive comes once, and this is its only chance.
 The present check accepts such a row only if both versions derive it, demands the needs of both in its seal, and holds it to the closes of both. It also demands these rows, and no longer excuses one from before a start. So it is stricter in all else.
 It demands them only between neighbouring sources, for rows with the column `at`. The simulator allows them and does not demand them, so the rest is left to the tests above.

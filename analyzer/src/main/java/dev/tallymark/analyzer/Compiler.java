@@ -33,6 +33,11 @@ import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
 public final class Compiler {
+  /** Why a version under an older revision of the schema cannot take over from its predecessors. */
+  public static final String OLDER_SCHEMA =
+      "the rules before it may still be waiting on rows, and they read a part of the schema that it"
+          + " does not see. Put its source as a replacement, under the newest schema";
+
   /** Any number above one shows the keys, and none changes what an answer waits for. */
   private static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
 
@@ -106,14 +111,7 @@ public final class Compiler {
     }
     if (handover.lacksSchema()) {
       return Result.refused(
-          List.of(
-              Diagnostic.error(
-                  "older-schema",
-                  "the rules before it may still be waiting on rows, and they read a part of the"
-                      + " schema that it does not see. Put its source as a replacement, with any change"
-                      + " to the text, such as a comment, so that it is read under the newest schema",
-                  Span.NOWHERE,
-                  "")));
+          List.of(Diagnostic.error("older-schema", OLDER_SCHEMA, Span.NOWHERE, "")));
     }
     var narrowed =
         new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));

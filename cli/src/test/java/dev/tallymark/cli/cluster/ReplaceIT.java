@@ -81,6 +81,34 @@ class ReplaceIT {
     }
   }
 
+  /** The second version counts whole facts, so it reads the column that the first cannot see. */
+  @Test
+  void anEarlierTextMayComeBackAfterTheSchemaHasGrown(@TempDir Path temp) throws Exception {
+    String count =
+        """
+        .decl scans(from: time, n: number) .output scans
+        scans(w, n) :- scan{at: t}, w = bucket(t, %1$s), n = count : { scan{depot: "d000", at: u}, bucket(u, %1$s) = w }.""";
+    String path = "/v1/programs/scans";
+    String grown =
+        Files.readString(Cluster.SCHEMA)
+            .replace("signer: symbol private)", "signer: symbol private, grams: number = 0)");
+    try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "manual")) {
+      Node tally = cluster.node("t0").as(cluster.adminToken());
+      tally.insist("PUT", path, count.formatted("2h")).is(201);
+      tally.insist("PUT", "/v1/schema", grown).is(200);
+      tally.insist("PUT", path + "?replace=true&start=" + 24 * HOUR, count.formatted("1d")).is(200);
+      tally.insist("PUT", path + "?replace=true&start=" + 30 * HOUR, count.formatted("2h")).is(200);
+      send(cluster, "A", 24 * HOUR + 1);
+      cluster.closeAll(50 * HOUR);
+
+      try (Subscriber scans = tally.subscribe("scans")) {
+        assertThat(scans.through(50 * HOUR).answers())
+            .map(one -> one.at("/row/n").intValue() + " from version " + one.get("version"))
+            .containsExactly("1 from version 3");
+      }
+    }
+  }
+
   private static void send(Cluster cluster, String parcel, long at) throws Exception {
     cluster.node("d000-a").insist("POST", "/v1/facts/scan", scan(parcel, "d000", at)).is(200);
   }

@@ -442,29 +442,53 @@ final class ProgramCalls {
       FleetProfile fleet,
       Consumer<Examiner.Accepted> then,
       Consumer<Examiner.Refused> otherwise) {
+    examine(
+        examinerFor(exchange, source),
+        exchange,
+        source,
+        startPoint,
+        localWork,
+        fleet,
+        then,
+        otherwise);
+  }
+
+  void examine(
+      Examiner chosen,
+      Exchange exchange,
+      Source source,
+      StartPoint startPoint,
+      Optional<LocalWork> localWork,
+      FleetProfile fleet,
+      Consumer<Examiner.Accepted> then,
+      Consumer<Examiner.Refused> otherwise) {
     var abandoned = new AtomicBoolean();
     exchange.whenFinished(() -> abandoned.set(true));
-    examinerFor(exchange, source)
-        .examine(
-            exchange.bearer().name(),
-            source,
-            startPoint,
-            localWork,
-            fleet,
-            abandoned::get,
-            verdict ->
-                exchange.later(
-                    () -> {
-                      switch (verdict) {
-                        case Examiner.Accepted accepted -> then.accept(accepted);
-                        case Examiner.Busy _ -> throw Problem.overloaded();
-                        case Examiner.Refused refused -> otherwise.accept(refused);
-                      }
-                    }));
+    chosen.examine(
+        exchange.bearer().name(),
+        source,
+        startPoint,
+        localWork,
+        fleet,
+        abandoned::get,
+        verdict ->
+            exchange.later(
+                () -> {
+                  switch (verdict) {
+                    case Examiner.Accepted accepted -> then.accept(accepted);
+                    case Examiner.Busy _ -> throw Problem.overloaded();
+                    case Examiner.Refused refused -> otherwise.accept(refused);
+                  }
+                }));
+  }
+
+  /** It judges by the newest schema. */
+  Examiner examiner() {
+    return examiner;
   }
 
   /** A deployed program keeps its schema, in which its own names may still be free. */
-  private Examiner examinerFor(Exchange exchange, Source source) {
+  Examiner examinerFor(Exchange exchange, Source source) {
     String name = source.name().replaceFirst("\\.dl$", "");
     return Stream.ofNullable(programs(new Session<>(exchange, supervisor)).get(name))
         .flatMap(held -> held.history().reversed().stream())

@@ -113,6 +113,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
             return;
           }
           programs.examine(
+              programs.examiner().atRevision(program.schemaRevision()),
               session.exchange(),
               new Source(program.name() + ".dl", program.source()),
               program.startAfter(progress),

@@ -5,6 +5,7 @@ import com.github.difflib.UnifiedDiffUtils;
 import com.github.difflib.patch.ChangeDelta;
 import com.github.difflib.patch.Chunk;
 import com.github.difflib.patch.Patch;
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -57,8 +58,23 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         bytes -> {
           String source = ProgramCalls.decode(bytes);
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-          ProgramCalls.findConfirmed(session, program -> examine(session, program, source));
+          ProgramCalls.findConfirmed(session, program -> replace(session, program, source));
         });
+  }
+
+  /**
+   * The text of an earlier version is read under that version's schema. If it could not take over
+   * from the present rules that way, it is read under the newest, as any other text is.
+   */
+  private void replace(Session<Tally> session, Deployment program, String source) {
+    var named = new Source(program.name() + ".dl", source);
+    examine(
+        session,
+        program,
+        source,
+        programs.examinerFor(session.exchange(), named),
+        Optional.of(
+            () -> examine(session, program, source, programs.examiner(), Optional.empty())));
   }
 
   /** Going back makes a new version, with the old one's source and today's tables. */
@@ -78,7 +94,12 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                               404,
                               "`%s` has no such version. GET /v1/programs/%s/versions lists them."
                                   .formatted(program.name(), program.name())));
-          examine(session, program, old.source());
+          examine(
+              session,
+              program,
+              old.source(),
+              programs.examiner().atRevision(old.schemaRevision()),
+              Optional.empty());
         });
   }
 
@@ -95,7 +116,12 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         });
   }
 
-  private void examine(Session<Tally> session, Deployment program, String source) {
+  private void examine(
+      Session<Tally> session,
+      Deployment program,
+      String source,
+      Examiner examiner,
+      Optional<Runnable> ifSchemaIsTooOld) {
     Exchange exchange = session.exchange();
     ProgramCalls.requireAuthor(exchange, program);
     if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
@@ -117,6 +143,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     // The estimate needs only about the right start. The runs are planned once the time is sure.
     long likely = at.orElseGet(() -> session.ask(it -> it.role().replacements().progress(program)));
     programs.examine(
+        examiner,
         exchange,
         new Source(program.name() + ".dl", source),
         new StartPoint(Math.min(likely, LookBack.LAST_CLOCK), since),
@@ -144,12 +171,16 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               session,
               program.name(),
               accepted.guesses(),
-              () -> propose(session, request, accepted.analysis()));
+              () -> propose(session, request, accepted.analysis(), ifSchemaIsTooOld));
         },
         ProgramCalls::refuse);
   }
 
-  private static void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {
+  private static void propose(
+      Session<Tally> session,
+      NewSource request,
+      ObjectNode analysis,
+      Optional<Runnable> ifSchemaIsTooOld) {
     if (!analysis.path("guesses").isEmpty()) {
       session.exchange().remarks().set("guesses", analysis.get("guesses"));
     }
@@ -157,6 +188,12 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         (machines, done) ->
             machines.role().replacements().replace(machines.catalog(), request, done),
         outcome -> {
+          if (ifSchemaIsTooOld.isPresent()
+              && outcome instanceof ReplaceOutcome.CannotStart(var reasons)
+              && reasons.values().stream().anyMatch(it -> it.contains(Compiler.OLDER_SCHEMA))) {
+            ifSchemaIsTooOld.get().run();
+            return;
+          }
           long at = ReplaceProblems.requireDone(session.exchange(), outcome, "start").at();
           if (!(ProgramCalls.programs(session).get(request.name()) instanceof Deployment now)) {
             throw new Problem(
