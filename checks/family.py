@@ -152,5 +152,7 @@ def derivations(model, name, closure):
             yield x[:3], x[2], []
     elif shape == "trail":
         for p, hops in grouped((x for x in model.f["dispatch"] if x[2] != a), lambda x: x[0]).items():
-            for (x, y), t in closure({hop[1:3]: hop[3] for hop in sorted(hops, key=lambda hop: -hop[3])}).items():
-                yield (p, x, y), t, []
+            first = closure({hop[1:3]: hop[3] for hop in sorted(hops, key=lambda hop: -hop[3])})
+            leads = lambda x, y, t: x == y or (x, y) in first and first[x, y] <= t
+            for x, y in first:  # Each later hop on the way derives the row again.
+                yield from (((p, x, y), t, []) for t in sorted({t for _, b, c, t in hops if leads(x, b, t) and leads(c, y, t)}))

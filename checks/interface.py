@@ -179,8 +179,7 @@ def programs(c):
     alerts.stopped = True
     stale = Subscriber(c.t, "echo", "t2", cursor=alerts.cursor)  # Another program's cursor must not skip this one's answers.
     c.t.record["subscriptions"].pop()
-    c.check(until(lambda: stale.events and (stale.events[0][2][1] == 400 or ("lost", 6000, 0) in stale.rows), 10),
-            f"another program's cursor was taken, and only {len(stale.rows)} answers came")
+    c.check(until(lambda: stale.events, 10) and stale.events[0][2][1] == 410, f"another program's cursor got {stale.events[:1]}, and not 410")
     stale.stopped = True
     c.expect(204, "t0", "DELETE", path)
     c.expect(410, "t2", "GET", seal)
