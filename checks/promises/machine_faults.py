@@ -172,9 +172,12 @@ class MachineFaults(Faults):
             self.demand_progress("lost twin", ["alert", "local"])
 
     def site_alone(self):
-        depot = self.rng.choice(self.serving_depots())
+        """If the schema grows meanwhile, the site rightly puts off a call that names the new part (G2). It must still take the old columns."""
+        depot, revision = self.rng.choice(self.serving_depots()), self.run.revision
         with self.cut(depot):
             time.sleep(3)
+            if self.run.revision > revision:
+                self.run.spawn(lambda: time.sleep(1) or self.run.scanners[depot].send_plain())
             self.demand_acks("cut-off site", [depot])
 
     def heavy_programs(self):
