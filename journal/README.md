@@ -242,6 +242,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N4: a change of the catalog was larger than a message](n4-a-change-larger-than-a-message.md)
 - [D14: answers could not be derived again after 64 versions](d14-old-versions-were-forgotten.md)
 - [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
+- [M2: lesser promises that are still broken](m2-lesser-broken-promises.md): none is fixed, and most have a test that is expected to fail.
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
 - [W7: a constant relation that recursed through a negation was derived late](w7-a-constant-cycle-was-derived-late.md): needs asked it for their depots while it was empty.
