@@ -23,4 +23,4 @@ With several shards the ticks are made in one stage and pile up in the next. So 
 - One rule that named the closed-ahead depot, or a stream that had ended, let the ticks run for all the other rules.
 - Under a manual clock that ran ahead of the time of day, one silent depot held a large program back. The present is now as far as most depots have closed.
 
-While a program of several stages is held back so, a tally node that restarts cannot confirm that it has all its answers, which a replacement of it waits for.
+The rule for each depot also went on through a holiday on real processes, with two shards. While a program of several stages is held back so, a tally node that restarts cannot confirm that it has all its answers, which a replacement of it waits for.

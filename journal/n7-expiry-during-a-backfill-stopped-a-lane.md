@@ -9,3 +9,5 @@
 **Test.** `ExpiryDuringBackfillTest`.
 
 **Cost.** The older program moves later, so both arrangements are kept for up to its window.
+
+**Attempts to break it.** Thirty more of the series of [N17](n17-a-silent-depot-stopped-running-programs.md) ran with a retention of 30 hours. Facts expired in eleven of them, and no program stopped.

@@ -124,14 +124,14 @@ class LimitedTicksTest {
         shut(w) :- tick(1m, w), !{ scan{depot: "d002", at: t}, w <= t, t < w + 1m }.
         """;
     Deployment idle = fleet.deploy("idle", perDepot(50, 1, named));
-    fleet.close(14 * 24 * HOUR, "d002");
+    fleet.close(5 * 24 * HOUR, "d002");
     var usage = new ArrayList<Tally.Usage>();
     fleet.settle();
     fleet.tally("t0").call(node -> node.usage(idle, usage::add));
     fleet.settle();
 
     assertThat(fleet.tally("t0").node().suspended(idle)).isEmpty();
-    assertThat(usage.getFirst().meters().orElseThrow().stateBytes()).isLessThan(32 << 20);
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes()).isLessThan(20 << 20);
   }
 
   /** Nothing tells such a close from that of a depot whose history has been loaded first. */
