@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -387,8 +388,23 @@ final class Frontier implements DepotSource.Owner {
    * further, since it also has the closes of depots that are switched off.
    */
   long slowest(long program, int stream) {
+    return slowest(program, stream, _ -> true);
+  }
+
+  /** The same among the depots that are within reach, and may have much to send for the program. */
+  long slowestCatchingUp(long program, int stream) {
+    return slowest(
+        program,
+        stream,
+        source ->
+            !source.isOutOfReach()
+                && (!source.hasSealed() || source.progress().isFarBehind(program)));
+  }
+
+  private long slowest(long program, int stream, Predicate<DepotSource> among) {
     long heard =
         sources.values().stream()
+            .filter(among)
             .filter(source -> !cuts().isWrittenOff(source.depot()))
             .mapToLong(source -> source.coverage().of(program).mark(stream).through())
             .min()
