@@ -18,3 +18,13 @@ Ended versions counted against the quotas, no table was ever removed, and a curs
 - Proposals have a trailing flag. An entry without it is replayed under the old quotas, so it has the outcome that it had. While any voter runs an older build, the leader writes only such entries.
 - There is a new change, `ShrinkTables`, and a table has two new stored forms. Milestones have two more fields, and those of an older build are not skipped.
 - Tables that differ wholly from each other still fill the 4 MiB if facts never expire, since each is needed to derive answers again. The reply now gives that reason.
+
+## Attempts to break it
+One analyst replaced one program 93 times, half of them with a large source, and two tally nodes with 1 GiB of heap ran out of memory.
+A tally node keeps its last 1,024 changes for nodes that are behind, and each held the program's whole history, which may now be 11 Mi characters.
+It now keeps only the last value of each item, which is all that it ever sent. The same run then went on for 199 replacements, with 250 MB live at most.
+`HistoryRoomTest.aCopyKeepsAHistoryOnceHoweverOftenItsProgramChanges` shows it.
+
+One thing is open, as it was before. A change carries the program's whole history, and a depot holds several copies of it: up to 160 MB for the largest.
+Both members of a depot with 64 MiB of heap ended at a history of 3.5 MB. The depots need the history, since they are the catalog's last resort, so each version would have to become an item of its own.
+That changes the catalog's format, and was not tried. `ManyTablesTest.aSmallReplacementDoesNotSendTheDepotsEveryEarlierSource` shows it.

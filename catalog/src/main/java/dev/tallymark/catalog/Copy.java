@@ -114,6 +114,14 @@ final class Copy {
     return isTally(node) ? since(version) : since(version).forDepots();
   }
 
+  /** The size of the items that it keeps for nodes that are behind. */
+  long recentBytes() {
+    return recent.stream()
+        .flatMap(delta -> delta.items().values().stream())
+        .mapToLong(value -> value.length)
+        .sum();
+  }
+
   boolean isTally(String node) {
     return fleet.tallies().contains(node);
   }
@@ -133,8 +141,10 @@ final class Copy {
     if (delta.isWhole()) {
       recent.clear();
     } else {
+      // Only an item's last value is ever sent, and a program with a long history is megabytes.
+      recent.forEach(older -> older.items().keySet().removeAll(delta.items().keySet()));
       // The part that overlaps what came before is kept too, which does no harm.
-      recent.add(new Delta(version(), delta.to(), delta.items()));
+      recent.add(new Delta(version(), delta.to(), new TreeMap<>(delta.items())));
       if (recent.size() > deltasKept) {
         recent.removeFirst();
       }

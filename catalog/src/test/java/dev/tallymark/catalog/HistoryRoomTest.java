@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.In;
@@ -40,6 +42,25 @@ class HistoryRoomTest {
     assertThat(program("bob").history()).hasSize(201);
     assertThat(program("ann").history()).hasSizeBetween(20, 47);
     assertThat(program("ann").history().getLast().number()).isEqualTo(101);
+  }
+
+  @Test
+  void aCopyKeepsAHistoryOnceHoweverOftenItsProgramChanges() {
+    Fleet genesis = ledger.fleet();
+    Copy copy = new World(1).start("t0", host -> new Copy(host.disk(), genesis, 1024)).node();
+    var earlier = new ArrayList<>(List.of(genesis));
+    for (int i = 0; i <= 40; i++) {
+      Outcome outcome = i < 2 ? add(i == 0 ? "bob" : "ann", 10) : apply(replacement("ann", 10_000));
+      assertThat(outcome).isEqualTo(Outcome.CHANGED);
+      copy.learn(ledger.fleet());
+      earlier.add(ledger.fleet());
+    }
+
+    assertThat(copy.recentBytes()).isBetween(300_000L, 500_000L);
+    for (Fleet behind : earlier) {
+      assertThat(copy.since(behind.version()).over(behind).programs())
+          .isEqualTo(ledger.fleet().programs());
+    }
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Out;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
@@ -121,6 +122,23 @@ class ManyTablesTest {
       assertThat(fleet.progressOf(node, program)).isEqualTo((DAYS + 1) * DAY);
       assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
     }
+  }
+
+  /** A depot with a small heap runs out of it on such a change. */
+  @Test
+  @KnownBug("the bytes of the program's item")
+  void aSmallReplacementDoesNotSendTheDepotsEveryEarlierSource() {
+    deploy("where", StartPoint.BEGINNING);
+    for (int day = 1; day <= 4; day++) {
+      replace(LOCATED + "// " + String.valueOf(day).repeat(100_000), day * DAY);
+    }
+    replace(LOCATED, 5 * DAY);
+    fleet.close(6 * DAY, "d000", "d001");
+    fleet.world.run(20_000);
+
+    var item = new Out();
+    now("where").forDepots().write(item);
+    assertThat(item.toBytes().length).as("the bytes of the program's item").isLessThan(100_000);
   }
 
   @Test
