@@ -64,9 +64,7 @@ class LesserPromisesTest {
   @KnownBug("saves while the catalog is down")
   void aCappedProgramThatWaitsForTheCatalogHoldsUpNoCheckpoint() {
     assertThat(savesWhileTheseWait(5)).isTrue();
-    assertThat(savesWhileTheseWait(4_000))
-        .as("the twin saves while the catalog is down")
-        .isTrue();
+    assertThat(savesWhileTheseWait(4_000)).as("the twin saves while the catalog is down").isTrue();
   }
 
   /** K33. Two depots count each value. */
@@ -138,7 +136,8 @@ class LesserPromisesTest {
   void theCountOfUndefinedResultsOutlivesRestartsOfTheDepotAndTheTwins() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment program =
-        fleet.deploy("partial", ".decl out(x: number) .output out out(12 / (t - 1)) :- scan{at: t}.");
+        fleet.deploy(
+            "partial", ".decl out(x: number) .output out out(12 / (t - 1)) :- scan{at: t}.");
     fleet.scan("p", "d000", 1, "arrive");
     fleet.close(HOUR, "d000");
     fleet.world.run(SAVED);
