@@ -9,3 +9,5 @@
 **Test.** `EarlyCloseAheadTest`.
 
 **Cost.** One more checkpoint for such a close.
+
+**Attempts to break it.** The long check `holiday` found that the reply never became true while programs kept being deployed, since no checkpoint had the newest. If a program is added during a call, that call now waits only for the programs that were there at the first of its repeats. The later ones count as deployed while the depot is off. The second test of `EarlyCloseAheadTest` shows it.

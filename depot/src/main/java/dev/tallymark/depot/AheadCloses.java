@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees to it that a close ahead of the clock outlasts the depot's being switched off. Any other
@@ -31,12 +32,20 @@ final class AheadCloses {
   private static final long INQUIRY_MILLIS = 500;
   private static final long MOST_ENTRIES_READ = 1_000;
 
+  /** A call for the same close that comes so soon after a "no" goes on with the same wait. */
+  private static final long REPEAT_MILLIS = 10_000;
+
+  /** {@code version} is that of the catalog when the first of its calls came. */
+  private record Attempt(long through, long version) {}
+
   private final String depot;
   private final Catalog catalog;
   private final Log log;
   private final Streams streams;
   private final Lead lead;
   private final Function<Lane, Readers> lanes;
+  private @Nullable Attempt unconfirmed;
+  private long calls;
 
   AheadCloses(
       String depot,
@@ -57,23 +66,40 @@ final class AheadCloses {
   void publish(long through, Consumer<Boolean> done) {
     ClosedAhead ahead = summary(through);
     catalog.propose(new Change.CloseAhead(depot, ahead), _ -> {});
-    await(ahead.end().position(), PATIENCE_MILLIS, done);
+    long version = catalog.current().version();
+    Attempt attempt =
+        unconfirmed != null && unconfirmed.through == through
+            ? unconfirmed
+            : new Attempt(through, version);
+    unconfirmed = attempt;
+    long call = ++calls;
+    lead.later(PATIENCE_MILLIS + REPEAT_MILLIS, () -> forgetUnlessRepeated(call));
+    await(ahead.end().position(), attempt, version, PATIENCE_MILLIS, done);
   }
 
-  private void await(long position, long millisLeft, Consumer<Boolean> done) {
+  private void forgetUnlessRepeated(long call) {
+    unconfirmed = call == calls ? null : unconfirmed;
+  }
+
+  private void await(long position, Attempt attempt, long versionAtCall, long millisLeft, Consumer<Boolean> done) {
+    // While programs keep coming, no checkpoint has them all. Those since the first call then count
+    // as added after the depot was switched off.
+    boolean keepComing = catalog.current().restartable().anyMatch(one -> one.id() > versionAtCall);
+    long version = keepComing ? attempt.version : versionAtCall;
     boolean saved =
         isInCatalog(position)
-            && newestPrograms().entrySet().stream()
+            && newestPrograms(version).entrySet().stream()
                 .allMatch(lane -> hasSaved(lane.getKey(), lane.getValue(), position));
     if (saved || millisLeft <= 0) {
+      unconfirmed = saved ? null : unconfirmed;
       done.accept(saved);
       return;
     }
     // An inquiry voids the answers to the last one, which a slow line may still be carrying.
     if (millisLeft % INQUIRY_MILLIS == 0) {
-      newestPrograms().keySet().forEach(lane -> lanes.apply(lane).inquire());
+      newestPrograms(version).keySet().forEach(lane -> lanes.apply(lane).inquire());
     }
-    lead.later(LOOK_MILLIS, () -> await(position, millisLeft - LOOK_MILLIS, done));
+    lead.later(LOOK_MILLIS, () -> await(position, attempt, versionAtCall, millisLeft - LOOK_MILLIS, done));
   }
 
   /** A checkpoint from before a program was added has nothing of the log for that program. */
@@ -82,13 +108,13 @@ final class AheadCloses {
     return saved.position() >= position && saved.version() >= newestProgram;
   }
 
-  /** The greatest id in each lane that has programs. */
-  private Map<Lane, Long> newestPrograms() {
+  /** For each lane that has programs, the greatest id that is no later than a version. */
+  private Map<Lane, Long> newestPrograms(long version) {
     var newest = new EnumMap<Lane, Long>(Lane.class);
     catalog
         .current()
         .restartable()
-        .forEach(one -> newest.merge(one.priority(), one.id(), Math::max));
+        .forEach(one -> newest.merge(one.priority(), one.id() <= version ? one.id() : 0, Math::max));
     return newest;
   }
 

@@ -6,8 +6,10 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.Depot;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,5 +34,24 @@ class EarlyCloseAheadTest {
     fleet.close(30 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", missing)).containsExactly(List.of("lost", "d000", HOUR));
+  }
+
+  @Test
+  void programsThatKeepComingDoNotKeepADepotOn() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    fleet.deploy("missing", example("missing"));
+    var replies = new ArrayList<Depot.Reply>();
+    var mayGo = new Depot.ClosedAheadReply(new Depot.Closed(72 * HOUR), true);
+    for (int step = 0; step < 150 && !replies.contains(mayGo); step++) {
+      if (step % 30 == 0) {
+        fleet
+            .member("d001-b")
+            .call(node -> node.closeAhead(72 * HOUR, Depot.ALL_STREAMS, replies::add));
+      }
+      fleet.catalog.apply(new Change.AddProgram("p" + step, example("missing"), 0, true));
+      fleet.world.run(110);
+    }
+
+    assertThat(replies).contains(mayGo);
   }
 }
