@@ -81,7 +81,8 @@ final class AheadCloses {
     unconfirmed = call == calls ? null : unconfirmed;
   }
 
-  private void await(long position, Attempt attempt, long versionAtCall, long millisLeft, Consumer<Boolean> done) {
+  private void await(
+      long position, Attempt attempt, long versionAtCall, long millisLeft, Consumer<Boolean> done) {
     // While programs keep coming, no checkpoint has them all. Those since the first call then count
     // as added after the depot was switched off.
     boolean keepComing = catalog.current().restartable().anyMatch(one -> one.id() > versionAtCall);
@@ -99,7 +100,8 @@ final class AheadCloses {
     if (millisLeft % INQUIRY_MILLIS == 0) {
       newestPrograms(version).keySet().forEach(lane -> lanes.apply(lane).inquire());
     }
-    lead.later(LOOK_MILLIS, () -> await(position, attempt, versionAtCall, millisLeft - LOOK_MILLIS, done));
+    lead.later(
+        LOOK_MILLIS, () -> await(position, attempt, versionAtCall, millisLeft - LOOK_MILLIS, done));
   }
 
   /** A checkpoint from before a program was added has nothing of the log for that program. */
@@ -114,7 +116,8 @@ final class AheadCloses {
     catalog
         .current()
         .restartable()
-        .forEach(one -> newest.merge(one.priority(), one.id() <= version ? one.id() : 0, Math::max));
+        .forEach(
+            one -> newest.merge(one.priority(), one.id() <= version ? one.id() : 0, Math::max));
     return newest;
   }
 
