@@ -21,5 +21,5 @@ A program that is resumed or replaced still loses what it knew from the site, an
 
 At first a silent node was waited for only 10 s. If it alone had delivered a count, the others gave a labeled one for the same window, and every node ended with both.
 Nothing tells such a node from one that has nothing more, so no timeout can be right. Now the lane waits for it. A copy of a node that has merged all the others is enough, so a later loss of a disk needs only one peer.
-A node that has heard that the write-off began, but not that it ended, is copied at once and again when it knows. `WriteOffPastTest` has these cases, with two more mutants.
+A node that has heard that the write-off began, but not that it ended, is copied at once and again when it knows. `WriteOffPastTest` has these cases, with two more mutants, and `WriteOffBesideSilentNodeIT` the refusal.
 Its test of a node that was away expected progress without that node, and now expects the same progress at every node once it is back.
