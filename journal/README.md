@@ -262,3 +262,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
 - [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
+- [What the fixes cost in speed](what-the-fixes-cost.md)

@@ -23,6 +23,8 @@ It waits for any other only from 80% of the memory, or of the memory and the dis
 
 **Cost.** During a long silence a program now grows to 80% before it stops, so half as much room is left for what is on its way.
 
+That was too little under a small quota: `UnarrangedSpillTest` had its program suspended. So a program also waits once less than 4 MiB is free, and that test passes unchanged.
+
 **Not mended.** Beyond 80% a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.
 The same holds for the readers of an arrangement whose rows have no room. Taking more would get the program suspended, which stops the same answers and needs an operator.
 A depot has one place in its log for a whole program, so it cannot send for some rules only. `CrowdedPaceTest` has the first case as a known bug.

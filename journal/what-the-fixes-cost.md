@@ -1,0 +1,23 @@
+# What the fixes cost in speed
+
+Each bug's own entry has its cost in availability and formats. This is the cost of them together, from 08e68a77 to 3d495b83, which has all but the last few fixes.
+
+`bin/tallymark bench --depots 4 --seconds 30 --seed 1` ran three times on each commit in turn, on an otherwise idle machine with 32 cores. Every checked answer was right.
+Each cell has the median of the three runs, and their range.
+
+| | 08e68a77 | 3d495b83 |
+| --- | ---: | ---: |
+| wait for `missing`, p50, ms | 10.9 (9.1 to 11.4) | 19.2 (16.7 to 20.4) |
+| wait for `missing`, p99, ms | 14.6 (11.5 to 17.4) | 46.1 (21.0 to 150.1) |
+| close to `progress` of `missing`, p50, ms | 7.6 (7.1 to 7.9) | 11.9 (11.2 to 12.0) |
+| ack, p50, ms | 3.2 (3.1 to 3.3) | 3.7 (3.4 to 3.8) |
+| ack, p99, ms | 9.1 (5.3 to 12.2) | 17.2 (16.1 to 52.1) |
+| depots, cores | 0.12 (0.11 to 0.12) | 0.14 (0.14 to 0.16) |
+| tally nodes, cores | 0.23 (0.21 to 0.25) | 0.26 (0.19 to 0.51) |
+| tally nodes, MiB | 4,187 (4,121 to 4,228) | 4,873 (4,789 to 5,033) |
+| CPU of the whole run, with loading, s | 615 (588 to 631) | 666 (613 to 695) |
+
+A run has only 33 to 53 alerts, so its p99 is its slowest one. The traffic follows the time of day, and the later commit's runs had about 6% more facts.
+
+We take the longer waits for the syncs of [W13](w13-answers-were-delivered-before-their-sync.md) and [D2](d2-damage-passed-for-a-torn-end.md), but did not measure the fixes one by one.
+Nothing was measured at the full size.
