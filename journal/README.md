@@ -263,3 +263,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
+- [Where the known bugs stand](where-the-known-bugs-stand.md)
