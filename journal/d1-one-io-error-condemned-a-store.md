@@ -14,3 +14,16 @@ RocksDB calls a file that it cannot open a corruption, as when there are no file
 
 **Attempts to break it.** A disk that failed every read for 90 s, but took writes, still had its intact store set aside. A store now counts as unreadable only if some file of it, and a new one, can be read.
 `PassingErrorsTest.oneUnreadableFileCountsAgainstAStoreButADiskThatReadsNothingDoesNot` shows it. Errors that hit only some files for that long still pass for bad sectors.
+
+## Errors that last, and pass after all
+
+One node cannot tell those from bad sectors, since its reads fail alike until the moment that they stop. So being wrong must lose nothing.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| Two members that had set such stores aside stayed stopped until a restart | a damaged store is opened anew every 10 s while it is needed, and asked again where its log ended | `DamagedDirectoryTest`, `MendingTest` |
+| Tally nodes on shared storage all set intact stores aside, and lost answers | a tally node keeps a store that is only unreadable while another's health names an error of the device | `PassingErrorsTest` |
+| A mended site had an empty ledger of disclosures | a node merges what its damaged stores have of the ledger as it starts | `LedgerTest` |
+| A member with a new disk said `"checked": true` before it had the ledger (K33), so its partner's disk could be taken away too soon | it says so only once the ledger is synced | `LedgerTest` |
+
+**Cost.** Two tally nodes with real bad sectors at one time wait until the operator moves one store away. A ledger's entry that is damaged at both members is still lost.

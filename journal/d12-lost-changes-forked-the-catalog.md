@@ -20,7 +20,10 @@ The upgrade from version 1 of the store has an entry of its own.
 Ids jump by 4,096, and every node is sent the whole catalog, after most voters have restarted while some node was silent. If a member and one of two spares are both dead across such a restart, the site waits for one of them.
 There is a new change, `SkipVersions`, and a new kind of entry in the Raft log.
 
-## What is still open
-The skip is itself a change, so it can be lost. If the voters go back to the same old disks a second time, and again miss the only nodes that heard what came after the first, versions are used again.
-The older guards then prevent wrong answers, but an operator must remove and add a program. `ReusedIdTest.aSecondStartFromTheSameOldDiskHealsByItselfToo` shows it.
-A skip of a random length would only move the problem to the node that is then ahead. Letting such a node ask for another skip would let one depot make the whole fleet copy the catalog again and again. Neither was built.
+## When the skip is lost too
+If the voters go back to the same old disks a second time, both skips end at one version, and a depot can hold the first. Each skip now leaves a `VersionGap` with its leader's random reign, and a node names its last one whenever it says its version.
+`ForkRepair` skips again for a node that names another, or that is ahead of the catalog. A node that then refuses the news names the ids that it knows otherwise, and those programs are resumed under new ids, with their answers. That also heals a lost removal that comes back.
+
+`ReusedIdTest.aSecondStartFromTheSameOldDiskHealsByItselfToo` shows it. It costs two optional fields in `Have`. A depot could lie, so it is believed only in a fleet that has had a gap, and once an hour for each node or program.
+
+A program whose first facts have expired cannot be evaluated afresh, nor can any after a write-off without loss. The node's health then names it, and the operator decides.

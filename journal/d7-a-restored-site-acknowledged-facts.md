@@ -11,7 +11,20 @@ lane in use must open a flow without naming a point that the log lacks. An owner
 
 **Cost.** A restored site takes nothing while it is cut off, or while a twin is down and not yet replaced. There is one more key in the store, and an optional flag in the pair's `State`.
 
-**What no check can show.** Facts that no tally node had heard of before both disks were lost. And disks that are both put back behind the product's back, with no `restore`, have no mark.
-To its nodes such a site is one that restarted while its line was down, which must serve. `RestoredSiteTest` has that case as a known bug.
+**What no check can show.** Facts that no tally node had heard of before both disks were lost. 
 
 **Attempts to break it.** A whole backup was restored beside three lanes and two shards: of an open depot, of one that had closed ahead or for ever, and with a twin lost. Each served (`RestoredSiteTest`).
+
+## Disks that are put back by hand
+
+A member now gives its store the same mark as it opens it, on either of two kinds of evidence (`StoreWitness`).
+`run/NAME.witness`, outside the data directory, names the store and its last durable write. That shows a volume that was rolled back, and an earlier disk.
+The store's file `ORIGIN` names the inode and the time of birth of its `SYNCED`. That shows a copy, also one of the fleet's whole directory. A copy that an original witness calls up to date, as after a move to a larger disk, is not marked.
+
+**Test.** `StoreWitnessTest`, and `OldCopyIT` on real processes.
+
+**Cost.** Each sync writes 16 more bytes, which are not synced. If both members' data and witnesses are copied elsewhere, the site's first start there waits for the catalog and every twin.
+
+**What is impossible.** Let every machine of a site be rolled back whole, by a snapshot beneath the file system, and start while its line is down. Each byte that its nodes can read, and each message that they get,
+is then the same as if the site had been switched off at the moment of the snapshot. That site must acknowledge, since a depot that is cut off goes on. So the other one acknowledges too.
+`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `OldCopyIT` follows.

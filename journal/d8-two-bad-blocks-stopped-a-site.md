@@ -14,7 +14,7 @@ and never once the node has been whole again, which the file `SUPERSEDED` record
 **Cost.** Two new messages of the pair, `Want` and `Offer`. A refill from a whole partner is as before.
 
 **Limits.** One of the two stores must still say where its log ended. If the damage hides that at both, the site stays stopped, since a shorter log would lose facts in silence,
-until the operator runs `restore --from-damaged`. The ledger of disclosures is not mended.
+until the operator runs `restore --from-damaged`.
 
 **Attempts to break it.** Power cuts during the mending, and new damage after it, lost nothing. But where neither store said where its log ended, no command brought the site back, though every fact was intact.
 That is so if both lose their last write or the block with the log's head, and for all stores of an earlier build. `tallymark restore --from-damaged` now leaves the operator's consent in a member's store, under a new key.

@@ -9,12 +9,19 @@ And the runbook's steps for the catalog left the backup unused.
 `backup` copies a stopped store's files under its lock, and checks the copy. It refuses a member that has not finished copying the log.
 The runbook now restores the catalog's backup before any tally node starts. That is always safe, since a depot's newer copy still wins.
 
-**Test.** `BackupIT`, which follows both recipes, and `CatalogBackupTest`, which also has the case that is not fixed.
+**Test.** `BackupIT`, which follows both recipes, and `CatalogBackupTest`.
 
 **Cost.** One new refusal.
 
-**Not fixed.** Once the tally nodes have started on empty disks, a backup of the catalog is older than what the depots hold, and `restore` says so. Letting it win would bring back revoked tokens and old pairs,
-and the depots would refuse its programs, whose ids they have passed. Those programs must be added again.
+## A backup that is restored after the voters have gone on
 
-**Attempts to break it.** We looked again for a way to let the catalog's backup count after a start on empty disks. Its programs could be added again only if the catalog knew which of them it had never had, and which had been removed.
-The leap leaves no record of the version that it began at, and the fleet's own changes follow at once. So that needs a new item in the catalog and a merge of two histories. It was not built.
+It cannot simply win, since that would bring back revoked tokens and old pairs, and the depots have passed its programs' ids. So the two histories are merged.
+Each leap or skip now leaves a `VersionGap` in the catalog: the version that it began at, and the tokens and the schema's revision that it had then. A tally node that starts with nothing on its disk but a catalog keeps that
+apart (`RestoredBackup`). If its version lies in a gap, `LostChanges` works out what only the backup has, and the node proposes that as ordinary changes. The last of them narrows the gap, so the same backup never acts twice.
+
+**Test.** `CatalogBackupTest`: after a second loss, beside running nodes that have made changes of their own, twice over, and with power cuts during the merge.
+
+**Cost.** The catalog keeps its last eight gaps, with 8 bytes in each for every token that was issued. There is one new change, `NarrowGap`. A program that is added again has a new id, and its ordinary quotas.
+
+**Limits.** Lost replacements, tables, caps and settings of the retention are only named in the node's log, since the fleet has given final answers without them. So is a lost program that reads such a table.
+A leap that an earlier build made has left no gap.

@@ -26,8 +26,10 @@ public final class Catalogs {
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
   public static Catalog member(Host host, Genesis genesis) {
-    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT);
+    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, true);
     var follower = new Follower(host, copy);
+    RestoredBackup.mergeIfAny(host, copy, follower);
+    var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy);
     var survey = new Survey(host, copy, herald);
     Voter voter =
@@ -40,7 +42,12 @@ public final class Catalogs {
             (from, body) -> {
               Message message = Message.decode(body);
               switch (message) {
-                case Message.Have(long version) -> herald.heard(from, version);
+                case Message.Have have -> {
+                  herald.heard(from, have.version());
+                  if (herald.audience().contains(from)) {
+                    forks.heard(from, have);
+                  }
+                }
                 case Message.Request request
                     when !isPlausible(request, host, genesis, copy.fleet()) -> {}
                 case Message.Request request when voter != null -> voter.serve(from, request);

@@ -7,6 +7,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayDeque;
@@ -34,13 +35,20 @@ final class Copy {
   private final Disk disk;
   private final Fleet genesis;
   private final int deltasKept;
+  private final boolean keepsAnswers;
   private final Deque<Delta> recent = new ArrayDeque<>();
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
   private Fleet fleet;
   private long refused;
+  private List<Long> refusedIds = List.of();
   private Optional<String> trouble = Optional.empty();
 
   Copy(Disk disk, Fleet genesis, int deltasKept) {
+    this(disk, genesis, deltasKept, false);
+  }
+
+  Copy(Disk disk, Fleet genesis, int deltasKept, boolean keepsAnswers) {
+    this.keepsAnswers = keepsAnswers;
     this.disk = disk;
     this.genesis = genesis;
     this.deltasKept = deltasKept;
@@ -73,6 +81,11 @@ final class Copy {
   /** Why it refuses the newest news that it was sent, if it does. */
   Optional<String> trouble() {
     return trouble;
+  }
+
+  Message.Have have() {
+    List<VersionGap> gaps = fleet.membership().gaps();
+    return new Message.Have(version(), gaps.isEmpty() ? 0 : gaps.getLast().reign(), refusedIds);
   }
 
   void watch(Consumer<Fleet> watcher) {
@@ -136,6 +149,7 @@ final class Copy {
     }
     if (next.version() >= refused) {
       trouble = Optional.empty();
+      refusedIds = List.of();
     }
     save(delta);
     if (delta.isWhole()) {
@@ -155,17 +169,15 @@ final class Copy {
 
   /**
    * Only a catalog that has lost changes can. What this node keeps or has dropped under that id is
-   * another program's, so it stays as it is until the newcomer has been removed.
+   * another program's, so it stays as it is until the newcomer has gone or has another id.
    */
   private boolean givesAnOldIdANewMeaning(Fleet next) {
     for (Deployment program : next.programsNotIn(fleet)) {
-      List<Deployment> known =
-          Stream.ofNullable(fleet.programs().get(program.name()))
-              .flatMap(Deployment::runs)
-              .toList();
-      if (program.runs().anyMatch(run -> run.id() <= version() && !isAmong(known, run))) {
+      List<Deployment> known = runsNamed(program.name());
+      if (program.runs().anyMatch(run -> run.id() <= version() && !isAmong(known, run)) || hasAnswersOfAnother(program)) {
         if (refused != next.version()) {
           refused = next.version();
+          refusedIds = idsWithANewMeaning(next);
           trouble =
               Optional.of(
                   "the catalog has lost changes, and this node takes no news of it: remove the program %s and add it again"
@@ -176,6 +188,32 @@ final class Copy {
       }
     }
     return false;
+  }
+
+  /** A program keeps its origin under a new id, and answers are filed by that. */
+  private boolean hasAnswersOfAnother(Deployment program) {
+    boolean knownByThatName =
+        fleet.programs().get(program.name()) instanceof Deployment held && held.origin() == program.origin();
+    return keepsAnswers && program.origin() <= version() && !knownByThatName && withOriginOf(program).findAny().isPresent();
+  }
+
+  private Stream<Deployment> withOriginOf(Deployment program) {
+    return fleet.programs().values().stream().filter(held -> held.origin() == program.origin());
+  }
+
+  /** Those for which a new id would be a cure. */
+  private List<Long> idsWithANewMeaning(Fleet next) {
+    List<Deployment> changed = next.programsNotIn(fleet);
+    return changed.stream()
+        .filter(program -> !keepsAnswers || withOriginOf(program).findAny().isEmpty())
+        .flatMap(Deployment::runs)
+        .filter(run -> run.id() <= version() && !isAmong(runsNamed(run.name()), run))
+        .map(Deployment::id)
+        .toList();
+  }
+
+  private List<Deployment> runsNamed(String name) {
+    return Stream.ofNullable(fleet.programs().get(name)).flatMap(Deployment::runs).toList();
   }
 
   /** No id is given twice in one reign. */

@@ -211,7 +211,7 @@ final class Follower implements Catalog {
 
   private void sayVersion(String to) {
     if (!copy.fleet().membership().removed().contains(to)) {
-      send(to, new Message.Have(copy.version()));
+      send(to, copy.have());
     }
   }
 

@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
+import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -104,6 +105,7 @@ final class Forms {
       case Change.EndRuns c -> writeIds(c.ids(), out.octet(103));
       case Change.ShrinkTables c -> out.octet(120).list(c.smaller(), StaticTable::write);
       case Change.SkipVersions c -> out.octet(121).natural(c.after());
+      case Change.NarrowGap c -> c.gap().write(out.octet(140));
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -215,6 +217,7 @@ final class Forms {
       case 103 -> new Change.EndRuns(readIds(in));
       case 120 -> new Change.ShrinkTables(List.copyOf(in.list(StaticTable::read)));
       case 121 -> new Change.SkipVersions(in.natural());
+      case 140 -> new Change.NarrowGap(VersionGap.read(in));
       case 51 -> new Change.EndPreviousRun(in.natural());
       case 80 -> new Change.RecordBlindingKey(in.fixed());
       case 81 -> new Change.CapDisclosures(in.text(), readOptional(in));

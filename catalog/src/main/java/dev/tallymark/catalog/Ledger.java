@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ final class Ledger {
 
   private static final int KEPT = 1024;
 
+  private final Fleet genesis;
   private Fleet fleet;
   private final LinkedHashMap<Long, Outcome> outcomes = new LinkedHashMap<>();
   private final LinkedHashMap<String, Long> undoneAt = new LinkedHashMap<>();
@@ -29,6 +31,7 @@ final class Ledger {
 
   Ledger(Fleet genesis) {
     voters = Catalogs.voters(genesis);
+    this.genesis = genesis;
     fleet = genesis;
   }
 
@@ -72,6 +75,7 @@ final class Ledger {
               found.blinding(),
               found.revisions(),
               found.membership());
+      noteGapAfter(found);
     }
   }
 
@@ -116,11 +120,18 @@ final class Ledger {
         case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
-        case Change.SkipVersions _ -> forgottenThrough = fleet.version();
+        case Change.SkipVersions _ -> {
+          forgottenThrough = fleet.version();
+          noteGapAfter(before);
+        }
         default -> {}
       }
     }
     return transition.outcome();
+  }
+
+  private void noteGapAfter(Fleet last) {
+    fleet = fleet.withGap(VersionGap.between(genesis, last, fleet.version(), reign));
   }
 
   private void undone(String subject) {

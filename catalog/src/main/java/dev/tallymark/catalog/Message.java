@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.Optional;
 
 /** What is said on {@link Topic#CATALOG}. Every version named here is committed. */
@@ -10,8 +11,17 @@ sealed interface Message {
   /** From a tally node: say what you have. */
   record Notice() implements Message {}
 
-  /** To a tally node, at a start, now and then, and in reply to a notice or news. */
-  record Have(long version) implements Message {}
+  /**
+   * To a tally node, at a start, now and then, and in reply to a notice or news.
+   *
+   * @param history the reign of the last gap in its copy's versions, or 0
+   * @param refusedIds the runs for whose sake it has refused news
+   */
+  record Have(long version, long history, List<Long> refusedIds) implements Message {
+    Have(long version) {
+      this(version, 0, List.of());
+    }
+  }
 
   record News(Delta delta) implements Message {}
 
@@ -29,7 +39,12 @@ sealed interface Message {
     var out = new Out();
     switch (this) {
       case Notice _ -> out.octet(0);
-      case Have(long version) -> out.octet(1).natural(version);
+      case Have(long version, long history, List<Long> refusedIds) -> {
+        out.octet(1).natural(version);
+        if (history != 0 || !refusedIds.isEmpty()) {
+          out.fixed(history).list(refusedIds, (id, o) -> o.natural(id));
+        }
+      }
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version) -> out.octet(3).natural(version);
       case Request(String origin, long id, long version, var proposal) -> {
@@ -46,7 +61,12 @@ sealed interface Message {
     var in = new In(body);
     return switch (in.octet()) {
       case 0 -> new Notice();
-      case 1 -> new Have(in.natural());
+      case 1 -> {
+        long version = in.natural();
+        yield in.hasMore()
+            ? new Have(version, in.fixed(), in.list(In::natural))
+            : new Have(version);
+      }
       case 2 -> new News(Delta.read(in));
       case 3 -> new Pull(in.natural());
       case 4 ->

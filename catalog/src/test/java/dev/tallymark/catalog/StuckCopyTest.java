@@ -124,6 +124,30 @@ class StuckCopyTest {
   }
 
   @Test
+  void aNewIdCuresADepotButNotANodeThatHasAnotherProgramsAnswersUnderThatOrigin() {
+    Fleet genesis = SmallFleet.genesis(Schema.EMPTY, 1, 0, 1, 1).fleet();
+    Fleet lost = Transition.of(genesis, add("lost"), 1).fleet();
+    Fleet reused = Transition.of(genesis, add("new"), 2).fleet();
+    Fleet later = Transition.of(reused, add("later"), 2).fleet();
+    Fleet resumed = Transition.of(later, new Change.ResumeProgram(1, 1), 2).fleet();
+    var world = new World(5);
+    Copy depot = world.start("d", host -> new Copy(host.disk(), genesis, 0, false)).node();
+    Copy tally = world.start("t", host -> new Copy(host.disk(), genesis, 0, true)).node();
+
+    for (Copy copy : List.of(depot, tally)) {
+      copy.learn(lost);
+      copy.learn(Delta.whole(genesis, later));
+      assertThat(copy.fleet().programs()).containsOnlyKeys("lost");
+    }
+    assertThat(depot.have().refusedIds()).containsExactly(1L);
+    assertThat(tally.have().refusedIds()).isEmpty();
+
+    List.of(depot, tally).forEach(copy -> copy.learn(Delta.whole(genesis, resumed)));
+    assertThat(depot.fleet().programs()).containsOnlyKeys("new", "later");
+    assertThat(tally.fleet().programs()).containsOnlyKeys("lost");
+  }
+
+  @Test
   void aChangeThatFitsNoMessageIsRefused() {
     var cluster = new Cluster(3, 3, 1);
     cluster

@@ -106,6 +106,11 @@ public interface Depot {
 
   Health health();
 
+  /** False from a start until it has copied its partner's ledger of disclosures. */
+  default boolean hasLedger() {
+    return true;
+  }
+
   /** What is wrong at this node's site, though it serves. */
   default Optional<String> warning() {
     return Optional.empty();

@@ -166,6 +166,11 @@ public final class DepotNode implements Depot {
   }
 
   @Override
+  public boolean hasLedger() {
+    return site != null && site.disclosure.hasLedger();
+  }
+
+  @Override
   public Health health() {
     return trouble().<Health>map(Health.NotServing::new).orElseGet(Health.Serving::new);
   }

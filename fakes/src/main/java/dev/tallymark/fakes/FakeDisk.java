@@ -5,6 +5,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Scratch;
+import dev.tallymark.node.Space;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,18 +93,26 @@ public final class FakeDisk {
   /** Keeps what it has now as a damaged store, in which these keys cannot be read. */
   public void keepAsDamaged(Predicate<byte[]> unreadable) {
     var kept = new TreeMap<>(items);
-    kept.keySet().removeIf(unreadable);
     int number = damagedStores.size();
     damagedStores.add(
         new DamagedStore() {
           @Override
           public List<byte[]> readable(byte[] key) {
-            return Stream.ofNullable(kept.get(key)).toList();
+            return Stream.ofNullable(kept.get(key)).filter(_ -> !unreadable.test(key)).toList();
           }
 
           @Override
           public List<byte[]> latest(byte[] key) {
             return number < supersededStores ? List.of() : readable(key);
+          }
+
+          @Override
+          public List<byte[]> readableUnder(byte[] prefix) {
+            return number < supersededStores
+                ? List.of()
+                : kept.subMap(prefix, Space.after(prefix)).keySet().stream()
+                    .flatMap(key -> readable(key).stream())
+                    .toList();
           }
         });
   }

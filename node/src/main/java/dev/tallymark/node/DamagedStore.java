@@ -12,4 +12,10 @@ public interface DamagedStore {
    * hide a later one, or if the node has had a whole store since.
    */
   List<byte[]> latest(byte[] key);
+
+  /**
+   * The {@link #readable} values of all keys with a prefix. There are none if the node has had a
+   * whole store since. Any thread may ask.
+   */
+  List<byte[]> readableUnder(byte[] prefix);
 }

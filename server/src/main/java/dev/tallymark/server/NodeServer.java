@@ -18,6 +18,7 @@ import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.SamplingWatchdog;
+import dev.tallymark.server.host.StoreWitness;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.http.Api;
 import dev.tallymark.server.http.HealthProbe;
@@ -55,6 +56,7 @@ final class NodeServer {
   private final Genesis genesis;
   private final boolean listedAsManual;
   private final Path data;
+  private final Optional<StoreWitness> witness;
   private final UpgradeCheck upgrade;
   private final Access access;
   private final Optional<Tls> tls;
@@ -73,6 +75,7 @@ final class NodeServer {
     genesis = Inputs.genesis(dir, config, self);
     listedAsManual = Inputs.isListedAsManual(dir, self);
     this.data = data;
+    witness = self.depot().map(_ -> new StoreWitness(name, dir.run(name + ".witness")));
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
@@ -114,7 +117,10 @@ final class NodeServer {
               host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
-      Api.addWriteOff(routes, supervisor, access, new HealthProbe(loop, config, tls));
+      var probe = new HealthProbe(loop, config, tls);
+      Api.addWriteOff(routes, supervisor, access, probe);
+      // Unlike a site's two members, tally nodes cannot go back to stores that they have set aside.
+      supervisor.keepUnreadableStoreWhile(() -> probe.anyHasDeviceErrors(otherTallies()).await());
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
     }
@@ -129,7 +135,7 @@ final class NodeServer {
         self.name(),
         loop,
         transport::send,
-        new RocksPlace(data, settings, upgrade::objection),
+        new RocksPlace(data, settings, upgrade::objection, witness),
         host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }
@@ -139,7 +145,9 @@ final class NodeServer {
     Api.addRecentCloses(routes, supervisor, access, closes::json);
     board.heed(() -> membership(supervisor));
     moves.whenSuperseded(
-        () -> supervisor.retire("it has been moved to another machine, and this is the old one"));
+        () ->
+            supervisor.retire(
+                "it has been moved to another machine, and this is the old one; see the runbook before you empty its disk"));
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     loop.execute(() -> config.toCall(self).forEach(transport::stayReachableBy));
@@ -155,6 +163,13 @@ final class NodeServer {
     loop.execute(
         () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
+  }
+
+  private List<String> otherTallies() {
+    return config.nodes().stream()
+        .filter(node -> node.depot().isEmpty() && !node.name().equals(self.name()))
+        .map(Endpoint::name)
+        .toList();
   }
 
   private boolean isTallyOrOfThisSite(String peer) {

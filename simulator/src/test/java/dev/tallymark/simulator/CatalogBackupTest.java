@@ -1,15 +1,22 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.example;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Grant;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every tally disk is lost, and only a backup has a program that no depot had heard of. */
 class CatalogBackupTest {
@@ -21,9 +28,15 @@ class CatalogBackupTest {
   @BeforeEach
   void backUpAndLoseEveryDisk() {
     fleet.propose(new Change.AddProgram("early", example("missing"), 0, true));
+    fleet.propose(new Change.AddProgram("removed", example("missing"), 0, true));
+    fleet.propose(issuing("revoked in the backup"));
+    fleet.propose(issuing("revoked since"));
     fleet.settle();
     Runnable mend = fleet.world.network().lose(message -> message.to().startsWith("d000"));
     fleet.propose(new Change.AddProgram("late", example("missing"), 0, true));
+    fleet.propose(new Change.RemoveProgram(program("removed").origin()));
+    fleet.propose(new Change.RevokeToken("revoked in the backup"));
+    fleet.propose(issuing("only in the backup"));
     fleet.settle();
     var catalog = new TreeMap<>(fleet.tally("t0").disk().items());
     catalog.keySet().removeIf(key -> !Space.CATALOG.has(key));
@@ -39,11 +52,75 @@ class CatalogBackupTest {
   }
 
   @Test
-  @KnownBug("the programs after the restore")
   void restoredAfterTheNodesHaveRunOnEmptyDisksItDoesSoToo() {
     start();
     TALLIES.forEach(node -> fleet.tally(node).wipe());
     restoreAndExpectBothPrograms();
+  }
+
+  @Test
+  void restoredBesideNodesThatRunItKeepsWhatTheyHaveDoneSince() {
+    start();
+    fleet.propose(new Change.RemoveProgram(program("early").origin()));
+    fleet.propose(new Change.AddProgram("since", example("missing"), 0, true));
+    fleet.propose(new Change.RevokeToken("revoked since"));
+    fleet.propose(issuing("issued since"));
+
+    restoreOneNode();
+
+    assertThat(current().programs().keySet()).containsExactly("late", "since");
+    assertThat(current().tokens())
+        .containsKeys("only in the backup", "issued since")
+        .doesNotContainKeys("revoked in the backup", "revoked since");
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(48 * 3_600_000, "d000");
+    fleet.world.run(10_000);
+    assertThat(fleet.answers("t1", program("late"))).containsExactly(List.of("lost", "d000", 1L));
+  }
+
+  @Test
+  void restoredASecondTimeItBringsNothingBackThatWasRemovedMeanwhile() {
+    start();
+    restoreOneNode();
+    fleet.propose(new Change.RemoveProgram(program("late").origin()));
+    fleet.propose(new Change.RevokeToken("only in the backup"));
+
+    restoreOneNode();
+
+    assertThat(current().programs().keySet()).containsExactly("early");
+    assertThat(current().tokens()).doesNotContainKey("only in the backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100, 210, 220, 240, 300, 600})
+  void aPowerCutDuringTheMergeLosesNothing(int millis) {
+    start();
+    fleet.tally("t0").restore(backup);
+    fleet.tally("t0").start();
+    fleet.world.run(millis);
+    fleet.tally("t0").powerCut();
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+
+    assertThat(current().programs().keySet()).containsExactly("early", "late");
+  }
+
+  private void restoreOneNode() {
+    fleet.tally("t0").restore(backup);
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+  }
+
+  private Fleet current() {
+    return fleet.catalogOf("t1").current();
+  }
+
+  private Deployment program(String name) {
+    return requireNonNull(current().programs().get(name));
+  }
+
+  private static Change issuing(String hash) {
+    return new Change.IssueToken(hash, Bearer.forEver("ann", new Grant.Analyst()), 0);
   }
 
   private void restoreAndExpectBothPrograms() {

@@ -8,6 +8,7 @@ import dev.tallymark.depot.disclose.LedgerMessage;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -58,6 +59,37 @@ class LedgerTest {
     assertThat(totals("d000-b", "late").tuples()).isPositive();
     assertThat(totals("d000-b", "customs").tuples()).isZero();
     assertThat(ledger("d001-a")).isEmpty();
+  }
+
+  @Test
+  void aSiteThatMendsItsDamagedStoresKeepsItsLedger() {
+    lose(50);
+    for (String depot : DEPOTS) {
+      var before = ledger(depot + "-a");
+      fleet.settle();
+      for (String node : ScriptedFleet.site(depot)) {
+        fleet.member(node).disk().keepAsDamaged(Space.FACTS::has);
+        fleet.member(node).wipe();
+      }
+      ScriptedFleet.site(depot).forEach(node -> fleet.member(node).start());
+      fleet.settle();
+
+      assertThat(ledger(depot + "-a")).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aMemberWithANewDiskSaysWhileItLacksTheLedger() {
+    lose(5);
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);
+    fleet.member("d000-b").wipe();
+    fleet.member("d000-b").start();
+    fleet.settle();
+    assertThat(fleet.member("d000-b").node().hasLedger()).isFalse();
+
+    mend.run();
+    fleet.settle();
+    assertThat(fleet.member("d000-b").node().hasLedger()).isTrue();
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,19 @@ class MendingTest {
     condemn("d000-b", entry(start + 9));
 
     expectEveryFact();
+  }
+
+  @Test
+  void storesThatWereUnreadableForAWhileAreMendedWithNoRestart() {
+    scanAll();
+    var failing = new AtomicBoolean(true);
+    site("d000").forEach(node -> condemn(node, _ -> failing.get()));
+    expectStopped();
+
+    failing.set(false);
+    fleet.world.run(30_000);
+
+    assertThat(fleet.member("d000-a").node().health()).isEqualTo(new Health.Serving());
   }
 
   @Test

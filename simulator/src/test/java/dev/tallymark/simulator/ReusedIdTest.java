@@ -68,7 +68,6 @@ class ReusedIdTest {
   }
 
   @Test
-  @KnownBug("the depot is served again")
   void aSecondStartFromTheSameOldDiskHealsByItselfToo() {
     Deployment departed = loseAProgramAndUseItsIdAgain();
     scanAndExpectNothingWrong(departed);

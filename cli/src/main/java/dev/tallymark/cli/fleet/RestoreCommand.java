@@ -118,7 +118,7 @@ public final class RestoreCommand extends FleetCommand {
     System.out.println(
         backup.depot().isPresent()
             ? "The site takes nothing until the tally nodes confirm that the backup has all that they have seen."
-            : "A newer copy at a depot wins over it. If the tally nodes have run on empty disks since the backup was taken, every depot has a newer one.");
+            : "A newer copy at another node wins over it, but programs and tokens that only the backup has are added again. The node's log names what it could not take over.");
   }
 
   /** The node never sees half a store, wherever this is cut short. */

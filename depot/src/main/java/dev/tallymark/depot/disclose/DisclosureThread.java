@@ -43,6 +43,7 @@ public final class DisclosureThread {
   private final Alarm keyReport;
   private final AtomicLong queuedBytes = new AtomicLong();
   private boolean hasLoggedKey;
+  private volatile boolean hasLedger;
 
   /** Touched on the other thread only, where it is made before anything else runs. */
   private @Nullable Parts parts;
@@ -73,6 +74,11 @@ public final class DisclosureThread {
   public FlowTraffic trafficOf(Order order) {
     return new FlowTraffic(
         order.programs(), order.rows(), flow -> hand(it -> it.traffic.add(flow)));
+  }
+
+  /** Whether its own disk has all that its partner's ledger had when this node started. */
+  public boolean hasLedger() {
+    return hasLedger;
   }
 
   public boolean hasWrongKey() {
@@ -166,6 +172,7 @@ public final class DisclosureThread {
     }
 
     private void retry() {
+      hasLedger = ledger.isCaughtUp();
       discloser.retry();
     }
 

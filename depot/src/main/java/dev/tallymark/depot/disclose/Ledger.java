@@ -59,6 +59,7 @@ final class Ledger {
     this.collectTraffic = collectTraffic;
     this.reserved = reserved;
     store = new LedgerStore(host.disk());
+    store.mergeDamagedStores();
     replication = new LedgerReplication(host, store, site, new FromPartner());
     saving = new Alarm(host.clock(), this::save);
     sweep = new Alarm(host.clock(), this::sweep);

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.disclose;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
@@ -33,6 +34,15 @@ record LedgerStore(Disk disk) {
     }
     if (!batch.edits().isEmpty()) {
       disk.write(batch);
+    }
+  }
+
+  /** Takes what the node's damaged stores still have, since its partner's may be damaged too. */
+  void mergeDamagedStores() {
+    for (DamagedStore damaged : disk.damagedStores()) {
+      for (byte[] stored : damaged.readableUnder(Space.LEDGER.key().toBytes())) {
+        merge(List.of(LedgerEntry.read(new In(stored))));
+      }
     }
   }
 

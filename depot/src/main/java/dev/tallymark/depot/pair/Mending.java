@@ -40,7 +40,7 @@ final class Mending {
   /** The strongest claim of its damaged stores, once that has been looked for. */
   private Optional<Claim> formerClaim = Optional.empty();
 
-  private boolean looked;
+  private boolean isSuperseded;
 
   /** The claim of a backup that was restored into a spare. */
   private Optional<Claim> sparesClaim = Optional.empty();
@@ -107,6 +107,7 @@ final class Mending {
 
   /** The pair has a whole log again, so nothing that was claimed before may be claimed anew. */
   void reconciled() {
+    isSuperseded = true;
     formerClaim = Optional.empty();
     sparesClaim = Optional.empty();
     if (hasWholeLog()) {
@@ -182,8 +183,8 @@ final class Mending {
   }
 
   private Optional<Claim> goal() {
-    if (!looked) {
-      looked = true;
+    // A store that gave no claim may have been unreadable only for a while.
+    if (formerClaim.isEmpty() && !isSuperseded) {
       formerClaim =
           damagedStores().stream().flatMap(store -> claimOf(store).stream()).max(Claim.STRENGTH);
     }

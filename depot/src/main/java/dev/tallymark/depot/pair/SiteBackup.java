@@ -35,6 +35,14 @@ public final class SiteBackup {
     return batch;
   }
 
+  /** What to write into a store that was put back by hand, if a pair could go on from it. */
+  public static Optional<Batch> puttingBack(
+      Function<byte[], byte @Nullable []> store, String node) {
+    return standingIn(store)
+        .filter(standing -> standing.synced() > 0 && standing.pair().has(node))
+        .map(_ -> new Batch().put(Self.RESTORED, new byte[0]));
+  }
+
   /** Whether this store, which is read by key, has all of the depot's log as it once was. */
   public static boolean isWhole(Function<byte[], byte @Nullable []> store) {
     return standingIn(store).filter(it -> it.synced() > 0 && it.registered()).isPresent();

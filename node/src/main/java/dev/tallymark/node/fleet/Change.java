@@ -123,6 +123,9 @@ public sealed interface Change {
     public static final long COUNT = 4_096;
   }
 
+  /** The lost changes that a backup had have been made again, so this is what is left of a gap. */
+  record NarrowGap(VersionGap gap) implements Change {}
+
   /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
   record IssueToken(String hash, Bearer bearer, long now) implements Change {}
 

@@ -110,6 +110,11 @@ public record Fleet(
         changed);
   }
 
+  /** At the same version. */
+  public Fleet withGap(VersionGap gap) {
+    return with(membership.withGap(gap));
+  }
+
   Fleet withTokens(SortedMap<String, Bearer> held) {
     return new Fleet(
         version + 1,

@@ -3,20 +3,26 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * Which nodes and certificates the fleet has shut out. Both only grow.
+ * Which nodes, certificates and versions the fleet has shut out. The first two only grow.
  *
  * @param removed nodes that have been removed. Their names are never used again.
  * @param certifiedSince by node: its certificates that were issued before this time are revoked
+ * @param gaps the last few, oldest first
  */
-public record Membership(SortedSet<String> removed, SortedMap<String, Long> certifiedSince) {
+public record Membership(
+    SortedSet<String> removed, SortedMap<String, Long> certifiedSince, List<VersionGap> gaps) {
   public static final Membership NONE =
-      new Membership(Collections.emptySortedSet(), Collections.emptySortedMap());
+      new Membership(Collections.emptySortedSet(), Collections.emptySortedMap(), List.of());
+
+  private static final int GAPS_KEPT = 8;
 
   public boolean isRevoked(String node, long issuedAt) {
     return issuedAt < certifiedSince.getOrDefault(node, Long.MIN_VALUE);
@@ -25,25 +31,47 @@ public record Membership(SortedSet<String> removed, SortedMap<String, Long> cert
   Membership without(String node) {
     var gone = new TreeSet<>(removed);
     gone.add(node);
-    return new Membership(Collections.unmodifiableSortedSet(gone), certifiedSince);
+    return new Membership(Collections.unmodifiableSortedSet(gone), certifiedSince, gaps);
   }
 
   Membership revoking(String node, long issuedBefore) {
     var since = new TreeMap<>(certifiedSince);
     since.merge(node, issuedBefore, Math::max);
-    return new Membership(removed, Collections.unmodifiableSortedMap(since));
+    return new Membership(removed, Collections.unmodifiableSortedMap(since), gaps);
+  }
+
+  Membership withGap(VersionGap gap) {
+    Stream<VersionGap> kept = gaps.stream().skip(Math.max(0, gaps.size() + 1 - GAPS_KEPT));
+    return new Membership(removed, certifiedSince, Stream.concat(kept, Stream.of(gap)).toList());
+  }
+
+  Membership narrowing(VersionGap narrower) {
+    List<VersionGap> next =
+        gaps.stream()
+            .map(
+                gap ->
+                    gap.reign() == narrower.reign() && gap.contains(narrower.after())
+                        ? narrower
+                        : gap)
+            .toList();
+    return new Membership(removed, certifiedSince, next);
   }
 
   public void write(Out out) {
     out.list(removed, (node, o) -> o.text(node));
     out.list(certifiedSince.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
+    if (!gaps.isEmpty()) {
+      out.list(gaps, VersionGap::write);
+    }
   }
 
   public static Membership read(In in) {
-    var read = new Membership(new TreeSet<>(in.list(In::text)), new TreeMap<>());
+    var removed = new TreeSet<>(in.list(In::text));
+    var certifiedSince = new TreeMap<String, Long>();
     for (int left = in.index(); left > 0; left--) {
-      read.certifiedSince.put(in.text(), in.signed());
+      certifiedSince.put(in.text(), in.signed());
     }
-    return read;
+    List<VersionGap> gaps = in.hasMore() ? List.copyOf(in.list(VersionGap::read)) : List.of();
+    return new Membership(removed, certifiedSince, gaps);
   }
 }

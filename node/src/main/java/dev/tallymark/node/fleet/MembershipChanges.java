@@ -49,6 +49,12 @@ final class MembershipChanges {
     return Transition.changed(next.with(fleet.membership().without(remove.node())));
   }
 
+  /** It always takes a version, since a voter that was upgraded may not know the gap. */
+  static Transition narrowGap(Fleet fleet, VersionGap gap) {
+    Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
+    return Transition.changed(next.with(fleet.membership().narrowing(gap)));
+  }
+
   static Transition revoke(Fleet fleet, Change.RevokeCertificates revoke) {
     Membership next = fleet.membership().revoking(revoke.node(), revoke.issuedBefore());
     if (!isTaken(fleet, revoke.node()) || next.equals(fleet.membership())) {

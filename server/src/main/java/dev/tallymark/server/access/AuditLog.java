@@ -1,5 +1,6 @@
 package dev.tallymark.server.access;
 
+import java.nio.ByteBuffer;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -82,10 +83,21 @@ public final class AuditLog {
   public void note(ObjectNode act) {
     String line = Json.object().put("time", Instant.now().toString()).setAll(act) + "\n";
     try {
-      Files.writeString(file, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      String text = endsInTheMiddleOfALine() ? "\n" + line : line;
+      Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     } catch (IOException e) {
       // With a full disk the operator must still be able to remove a program, or revoke a token.
       LOG.error("not in the audit log ({}): {}", e.getMessage(), line.strip());
+    }
+  }
+
+  /** As after a power cut or a full disk. The next act must not be lost with the torn one. */
+  private boolean endsInTheMiddleOfALine() {
+    try (var lines = FileChannel.open(file)) {
+      var last = ByteBuffer.allocate(1);
+      return lines.size() > 0 && lines.read(last, lines.size() - 1) == 1 && last.get(0) != '\n';
+    } catch (IOException _) {
+      return false;
     }
   }
 }

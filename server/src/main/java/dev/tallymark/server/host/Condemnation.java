@@ -4,6 +4,7 @@ import dev.tallymark.node.Disk.Failure;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,9 +23,15 @@ final class Condemnation {
   private final Map<String, Integer> reports = new HashMap<>();
   private OptionalLong unreadableSince = OptionalLong.empty();
 
+  private volatile BooleanSupplier otherCopiesFail = () -> false;
+
   Condemnation(Store.Place place, LongSupplier steadyMillis) {
     this.place = place;
     this.steadyMillis = steadyMillis;
+  }
+
+  void waitWhile(BooleanSupplier othersFail) {
+    otherCopiesFail = othersFail;
   }
 
   /** Call it while the store is closed. It throws if it is too early to say. */
@@ -42,6 +49,10 @@ final class Condemnation {
             long now = steadyMillis.getAsLong();
             if (now - since.orElse(now) < UNREADABLE_MILLIS) {
               unreadableSince = OptionalLong.of(since.orElse(now));
+              throw new Failure(Failure.Kind.IO_ERROR, String.valueOf(reported.getMessage()));
+            }
+            if (otherCopiesFail.getAsBoolean()) {
+              unreadableSince = OptionalLong.of(now);
               throw new Failure(Failure.Kind.IO_ERROR, String.valueOf(reported.getMessage()));
             }
             yield true;

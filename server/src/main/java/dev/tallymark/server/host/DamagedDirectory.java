@@ -7,15 +7,19 @@ import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 
 /**
  * A {@code damaged-TIME} directory. It is opened when it is first read, and none of its files is
  * ever changed. Its write-ahead logs and its table files are read apart, so that damage to one does
- * not hide what the others have.
+ * not hide what the others have. An error of the device may pass, so it is opened anew now and
+ * then.
  */
 final class DamagedDirectory implements DamagedStore, AutoCloseable {
   static final String PREFIX = "damaged-";
@@ -23,10 +27,16 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
   /** This file says that the node has had a whole store since. */
   private static final String SUPERSEDED = "SUPERSEDED";
 
+  static final long LOOK_AGAIN_MILLIS = 10_000;
+
+  /** A large store is opened less often, so that this takes a tenth of the time at most. */
+  private static final int PAUSE_FACTOR = 10;
+
   private final Path directory;
   private final RocksSettings settings;
-  private final LoggedWrites logged = new LoggedWrites();
-  private boolean opened;
+  private final LongSupplier steadyMillis;
+  private LoggedWrites logged = new LoggedWrites();
+  private long openAgainAt = Long.MIN_VALUE;
   private OptionalLong synced = OptionalLong.empty();
 
   /** The table files as the manifest orders them, or else one by one. */
@@ -35,7 +45,8 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
   private @Nullable TableFiles unordered;
   private boolean lacksATable;
 
-  DamagedDirectory(Path directory, RocksSettings settings) {
+  DamagedDirectory(Path directory, RocksSettings settings, LongSupplier steadyMillis) {
+    this.steadyMillis = steadyMillis;
     this.directory = directory;
     this.settings = settings;
   }
@@ -67,6 +78,22 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     return certain ? values : List.of();
   }
 
+  @Override
+  public List<byte[]> readableUnder(byte[] prefix) {
+    var values = new ArrayList<byte[]>();
+    try {
+      List<String> names = RocksPlace.namesIn(directory);
+      if (!names.contains(SUPERSEDED)) {
+        filesEndingIn(".sst", names)
+            .forEach(file -> values.addAll(TableFiles.valuesIn(file, prefix)));
+        logsAmong(names).forEach(file -> values.addAll(LoggedWrites.valuesIn(file, prefix)));
+      }
+    } catch (IOException _) {
+      // It then has nothing to give.
+    }
+    return values;
+  }
+
   void supersede() throws IOException {
     if (Files.isDirectory(directory) && !Files.exists(directory.resolve(SUPERSEDED))) {
       Files.createFile(directory.resolve(SUPERSEDED));
@@ -87,10 +114,19 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
   }
 
   private void open() {
-    if (opened) {
-      return;
+    long began = steadyMillis.getAsLong();
+    if (began >= openAgainAt) {
+      readAfresh();
+      long now = steadyMillis.getAsLong();
+      openAgainAt = now + Math.max(LOOK_AGAIN_MILLIS, PAUSE_FACTOR * (now - began));
     }
-    opened = true;
+  }
+
+  private void readAfresh() {
+    close();
+    unordered = null;
+    lacksATable = false;
+    logged = new LoggedWrites();
     List<String> names = List.of();
     try {
       names = RocksPlace.namesIn(directory);
@@ -98,8 +134,7 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     } catch (IOException _) {
       // It then has nothing to give, or nothing that is certain.
     }
-    filesEndingIn(".log", names).forEach(logged::read);
-    filesEndingIn(".log" + RecordHeaders.UNCUT, names).forEach(logged::read);
+    logsAmong(names).forEach(logged::read);
     openInOrder();
     // A manifest that has lost its end opens, but has forgotten the newest files.
     if (ordered == null || !logged.hasAll(lastFlushed(), firstWriteAfterFlushed())) {
@@ -126,6 +161,11 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
       close();
       lacksATable = String.valueOf(failure.getMessage()).contains(".sst");
     }
+  }
+
+  private Stream<Path> logsAmong(List<String> names) {
+    return Stream.of(".log", ".log" + RecordHeaders.UNCUT)
+        .flatMap(suffix -> filesEndingIn(suffix, names).stream());
   }
 
   private List<Path> filesEndingIn(String suffix, List<String> names) {

@@ -52,6 +52,22 @@ final class LoggedWrites {
     forEachWrite(file, this::note);
   }
 
+  /** Every value that one log puts under a prefix. */
+  static List<byte[]> valuesIn(Path file, byte[] prefix) {
+    var values = new ArrayList<byte[]>();
+    forEachWrite(
+        file,
+        write ->
+            putsOf(write)
+                .forEach(
+                    (key, value) -> {
+                      if (TableFiles.startsWith(key.array(), prefix)) {
+                        values.add(value);
+                      }
+                    }));
+    return values;
+  }
+
   /** The number of the last write in one log that passes its checksum, or 0. */
   static long lastWriteIn(Path file) {
     var last = new AtomicLong();

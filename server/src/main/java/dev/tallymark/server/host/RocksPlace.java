@@ -29,12 +29,19 @@ import org.slf4j.LoggerFactory;
  * @param objection says why a store of version 1 must stay as it is, if it must
  */
 public record RocksPlace(
-    Path data, RocksSettings settings, Function<Disk, Optional<String>> objection)
+    Path data,
+    RocksSettings settings,
+    Function<Disk, Optional<String>> objection,
+    Optional<StoreWitness> witness)
     implements Store.Place {
   private static final Logger LOG = LoggerFactory.getLogger(RocksPlace.class);
 
   public RocksPlace(Path data, RocksSettings settings) {
     this(data, settings, _ -> Optional.empty());
+  }
+
+  public RocksPlace(Path data, RocksSettings settings, Function<Disk, Optional<String>> objection) {
+    this(data, settings, objection, Optional.empty());
   }
 
   @Override
@@ -58,6 +65,7 @@ public record RocksPlace(
       opened.markSyncs(store);
       opened.standBeside(damaged);
       opened.requireFormat(store, objection);
+      witness.ifPresent(it -> opened.showTo(it, store));
       return opened;
     } catch (Failure | Store.Foreign refusal) {
       opened.close();

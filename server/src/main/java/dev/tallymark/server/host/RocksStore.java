@@ -37,7 +37,6 @@ final class RocksStore implements Store {
   static final byte[] FORMAT = {-1, -1};
 
   private static final long BUSY_BYTES = 256 << 10;
-  private static final String DEVICE_ERROR = "Input/output error";
 
   private final Options options;
   private final RocksDB db;
@@ -55,6 +54,8 @@ final class RocksStore implements Store {
 
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
+
+  private Optional<SyncMark> witnessMark = Optional.empty();
 
   private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
@@ -106,6 +107,15 @@ final class RocksStore implements Store {
   void markSyncs(Path directory) {
     try {
       syncMark = SyncMark.open(directory, counter.last());
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Once it {@linkplain #markSyncs marks its syncs}. */
+  void showTo(StoreWitness witness, Path directory) {
+    try {
+      witnessMark = witness.examine(this, directory);
     } catch (IOException e) {
       throw failure(e);
     }
@@ -217,10 +227,19 @@ final class RocksStore implements Store {
       if (syncMark != null) {
         syncMark.raiseTo(last);
       }
+      witnessMark.ifPresent(mark -> tellWitness(mark, last));
     } catch (RocksDBException e) {
       throw failure(e);
     } catch (IOException e) {
       throw failure(e);
+    }
+  }
+
+  private static void tellWitness(SyncMark mark, long durable) {
+    try {
+      mark.raiseUnsyncedTo(durable);
+    } catch (IOException _) {
+      // It is on another disk, whose faults must not stop this one. The next sync tries again.
     }
   }
 
@@ -291,7 +310,10 @@ final class RocksStore implements Store {
   }
 
   void standBeside(List<Path> damagedDirectories) {
-    damaged = damagedDirectories.stream().map(it -> new DamagedDirectory(it, settings)).toList();
+    damaged =
+        damagedDirectories.stream()
+            .map(it -> new DamagedDirectory(it, settings, () -> System.nanoTime() / 1_000_000))
+            .toList();
   }
 
   @Override
@@ -323,6 +345,7 @@ final class RocksStore implements Store {
     if (syncMark != null) {
       syncMark.close();
     }
+    witnessMark.ifPresent(SyncMark::close);
     unsynced.close();
     options.close();
   }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A store with calls that block. Any of them may throw a {@link Failure}. */
 public interface Store extends AutoCloseable {
+  /** How the operating system words an error of the device. */
+  String DEVICE_ERROR = "Input/output error";
+
   /**
    * The store is sound, but this build cannot read it, or must not upgrade it. It is left as it is.
    */

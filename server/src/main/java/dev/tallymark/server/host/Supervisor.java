@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +128,14 @@ public final class Supervisor<R> {
                 .uncaughtExceptionHandler((_, thrown) -> halt.accept(thrown))
                 .factory());
     syncs = new SyncWatch(diskThread, syncPatienceMillis);
+  }
+
+  /**
+   * Bad sectors seldom come to several nodes at once, but the faults of shared storage do. While
+   * this holds, a store that is only unreadable is kept. It is asked on the disk's thread.
+   */
+  public void keepUnreadableStoreWhile(BooleanSupplier otherCopiesFail) {
+    condemnation.waitWhile(otherCopiesFail);
   }
 
   public void start() {

@@ -59,12 +59,24 @@ final class SyncMark implements AutoCloseable {
   /** Only once that write is durable, and before anybody is told so. */
   synchronized void raiseTo(long durable) throws IOException {
     if (durable > number) {
-      var content = ByteBuffer.allocate(BYTES).putLong(durable).putLong(~durable).flip();
-      while (content.hasRemaining()) {
-        file.write(content, content.position());
-      }
+      write(durable);
       file.force(false);
       number = durable;
+    }
+  }
+
+  /** The same for a mark that a power cut may set back. */
+  synchronized void raiseUnsyncedTo(long durable) throws IOException {
+    if (durable > number) {
+      write(durable);
+      number = durable;
+    }
+  }
+
+  private void write(long durable) throws IOException {
+    var content = ByteBuffer.allocate(BYTES).putLong(durable).putLong(~durable).flip();
+    while (content.hasRemaining()) {
+      file.write(content, content.position());
     }
   }
 

@@ -68,6 +68,32 @@ final class TableFiles {
     return values;
   }
 
+  /** The values under a prefix in one file, as far as its first bad block. */
+  static List<byte[]> valuesIn(Path file, byte[] prefix) {
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(file.toString());
+      return look(
+          reader,
+          cursor -> {
+            var values = new ArrayList<byte[]>();
+            for (cursor.seek(prefix);
+                cursor.isValid() && startsWith(cursor.key(), prefix);
+                cursor.next()) {
+              values.add(cursor.value());
+            }
+            return values;
+          });
+    } catch (RocksDBException _) {
+      return List.of();
+    }
+  }
+
+  static boolean startsWith(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
   private Table survey(Path file, SstFileReaderIterator cursor) {
     cursor.seekToFirst();
     byte[] first = cursor.isValid() ? cursor.key() : new byte[0];

@@ -290,6 +290,9 @@ public final class Api {
 
   private static ObjectNode depotHealth(Depot depot) {
     ObjectNode json = Json.object().put("whole", true);
+    if (!depot.hasLedger()) {
+      json.put("checked", false);
+    }
     depot.warning().ifPresent(warning -> json.put("warning", warning));
     return json;
   }

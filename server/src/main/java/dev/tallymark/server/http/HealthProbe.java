@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.host.Store;
 import dev.tallymark.server.wire.Loop;
 import dev.tallymark.server.wire.Tls;
 import io.vertx.core.Future;
@@ -15,6 +16,8 @@ import io.vertx.core.net.PemTrustOptions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Asks other nodes for their health over HTTP, which may work where the fleet's own links do not.
@@ -24,6 +27,16 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
 
   /** False too for nodes that cannot be reached, or whose addresses this node does not have. */
   Future<Boolean> anyServes(List<String> nodes) {
+    return any(nodes, (node, health) -> health.path("name").asString("").equals(node.name()));
+  }
+
+  /** Whether one of them says that its device fails calls. */
+  public Future<Boolean> anyHasDeviceErrors(List<String> nodes) {
+    return any(
+        nodes, (_, health) -> health.path("detail").asString("").contains(Store.DEVICE_ERROR));
+  }
+
+  private Future<Boolean> any(List<String> nodes, BiPredicate<Endpoint, JsonNode> test) {
     var options = new HttpClientOptions().setConnectTimeout(PATIENCE_MILLIS);
     tls.ifPresent(
         own ->
@@ -36,20 +49,19 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
     List<Future<Boolean>> replies =
         config.nodes().stream()
             .filter(node -> nodes.contains(node.name()))
-            .map(node -> serves(client, node))
+            .map(node -> passes(client, node, test))
             .toList();
     return Future.all(replies)
         .map(_ -> replies.stream().anyMatch(Future::result))
         .eventually(client::close);
   }
 
-  private static Future<Boolean> serves(HttpClient client, Endpoint node) {
+  private static Future<Boolean> passes(
+      HttpClient client, Endpoint node, BiPredicate<Endpoint, JsonNode> test) {
     return client
         .request(HttpMethod.GET, node.httpPort(), node.host(), "/v1/health")
         .compose(request -> request.send().compose(HttpClientResponse::body))
-        .map(
-            body ->
-                Json.MAPPER.readTree(body.getBytes()).path("name").asString("").equals(node.name()))
+        .map(body -> test.test(node, Json.MAPPER.readTree(body.getBytes())))
         .timeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
         .otherwise(false);
   }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -99,6 +100,31 @@ class DamagedDirectoryTest {
       assertThat(store.damagedStores().getFirst().latest(HEAD)).isEmpty();
       assertThat(unreadable(store.damagedStores().getFirst())).isEmpty();
     }
+  }
+
+  @Test
+  void aStoreThatCouldNotBeReadAtFirstIsReadAgain() throws IOException {
+    var now = new AtomicLong();
+    try (var store =
+        new DamagedDirectory(
+            Files.createDirectory(data.resolve("away")), RocksSettings.DEPOT, now::get)) {
+      assertThat(store.readable(HEAD)).isEmpty();
+      for (String name : RocksPlace.namesIn(data.resolve("store"))) {
+        if (Files.isRegularFile(data.resolve("store").resolve(name))) {
+          Files.move(data.resolve("store").resolve(name), data.resolve("away").resolve(name));
+        }
+      }
+      now.addAndGet(DamagedDirectory.LOOK_AGAIN_MILLIS);
+
+      expectEverything(store);
+    }
+  }
+
+  @Test
+  void theValuesUnderAPrefixComeFromTablesAndLogsAlike() throws IOException {
+    harm("MANIFEST", whole -> new byte[whole.length]);
+
+    read(store -> assertThat(store.readableUnder(new byte[] {1, 2})).hasSize(WRITES));
   }
 
   private void expectEverything(DamagedStore store) {

@@ -8,6 +8,7 @@ import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,22 @@ class PassingErrorsTest {
     condition = Store.Condition.SOUND;
     assertThat(condemnation.isDeserved(DEVICE)).isFalse();
     condition = Store.Condition.UNREADABLE;
+    assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+    assertThat(condemnation.isDeserved(DEVICE)).isTrue();
+  }
+
+  @Test
+  void anUnreadableStoreIsKeptWhileOtherNodesHaveSuchErrorsAndForAWhileAfter() {
+    Condemnation condemnation = scripted();
+    var othersFail = new AtomicBoolean(true);
+    condemnation.waitWhile(othersFail::get);
+    for (int time = 0; time < 5; time++) {
+      now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+      assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    }
+
+    othersFail.set(false);
     assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
     now.addAndGet(Condemnation.UNREADABLE_MILLIS);
     assertThat(condemnation.isDeserved(DEVICE)).isTrue();

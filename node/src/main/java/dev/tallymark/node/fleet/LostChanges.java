@@ -1,0 +1,160 @@
+package dev.tallymark.node.fleet;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The changes that only a backup has, because its version lies in a gap of the catalog. The gap
+ * says where the two histories parted, so what the fleet has done since is never undone.
+ */
+public final class LostChanges {
+  private final Fleet genesis;
+  private final Fleet backup;
+  private final Fleet current;
+  private final VersionGap gap;
+
+  private LostChanges(Fleet genesis, Fleet backup, Fleet current, VersionGap gap) {
+    this.genesis = genesis;
+    this.backup = backup;
+    this.current = current;
+    this.gap = gap;
+  }
+
+  /** Empty if the catalog has had every change of the backup. */
+  public static Optional<LostChanges> of(Fleet genesis, Fleet backup, Fleet current) {
+    return current.membership().gaps().stream()
+        .filter(gap -> gap.contains(backup.version()))
+        .findFirst()
+        .map(gap -> new LostChanges(genesis, backup, current, gap));
+  }
+
+  /** What makes them again, in order. The last change records that, so it is done only once. */
+  public List<Change> changes() {
+    var changes = new ArrayList<Change>();
+    addTokenChanges(changes);
+    backup
+        .membership()
+        .certifiedSince()
+        .forEach((node, since) -> changes.add(new Change.RevokeCertificates(node, since)));
+    addSchemaChanges(changes);
+    addProgramChanges(changes);
+    changes.add(
+        new Change.NarrowGap(VersionGap.between(genesis, backup, gap.resumedAt(), gap.reign())));
+    return changes;
+  }
+
+  /** What the backup has otherwise than a fleet, among the things that only a person changes. */
+  public List<String> differencesFrom(Fleet fleet) {
+    var differences = new ArrayList<String>();
+    for (Deployment program : backup.programs().values()) {
+      Deployment held = fleet.programs().get(program.name());
+      boolean differs = held == null ? isLost(program) : !held.source().equals(program.source());
+      if (differs) {
+        differences.add("the program " + program.name());
+      }
+    }
+    backup.revisions().tables().values().stream()
+        .filter(table -> !fleet.revisions().tables().containsKey(table.key()))
+        .forEach(table -> differences.add("a table of " + table.relation()));
+    backup.blinding().caps().keySet().stream()
+        .filter(scope -> !fleet.blinding().caps().containsKey(scope))
+        .forEach(scope -> differences.add("the cap on " + scope));
+    if (backup.schema().revision() > gap.schemaRevision()
+        && !backup.schema().equals(fleet.schema())) {
+      differences.add("the schema");
+    }
+    if (!backup.retention().factsMillis().equals(fleet.retention().factsMillis())
+        || !backup.retention().answersMillis().equals(fleet.retention().answersMillis())) {
+      differences.add("the retention");
+    }
+    return differences;
+  }
+
+  private void addTokenChanges(List<Change> changes) {
+    Set<Long> issuedBefore = new HashSet<>(gap.tokens());
+    backup.tokens().entrySet().stream()
+        .filter(token -> !existedBefore(token.getKey(), issuedBefore))
+        .forEach(token -> changes.add(new Change.IssueToken(token.getKey(), token.getValue(), 0)));
+    current.tokens().keySet().stream()
+        .filter(hash -> existedBefore(hash, issuedBefore) && !backup.tokens().containsKey(hash))
+        .forEach(hash -> changes.add(new Change.RevokeToken(hash)));
+  }
+
+  private boolean existedBefore(String hash, Set<Long> issuedBefore) {
+    return genesis.tokens().containsKey(hash) || issuedBefore.contains(VersionGap.digestOf(hash));
+  }
+
+  private void addSchemaChanges(List<Change> changes) {
+    SchemaChanges schema = backup.schema();
+    if (leadsToTheBackupsSchema()) {
+      for (int next = current.schema().revision() + 1; next <= schema.revision(); next++) {
+        var revision = new SchemaChanges(schema.source(), schema.additions().subList(0, next));
+        changes.add(new Change.ExtendSchema(revision));
+      }
+    }
+  }
+
+  /** It may have been extended part of the way before a restart. */
+  private boolean leadsToTheBackupsSchema() {
+    SchemaChanges held = current.schema();
+    SchemaChanges wanted = backup.schema();
+    return held.revision() <= wanted.revision()
+        && held.additions().equals(wanted.additions().subList(0, held.revision()))
+        && (held.revision() == gap.schemaRevision() || held.source().equals(wanted.source()));
+  }
+
+  private void addProgramChanges(List<Change> changes) {
+    for (Deployment held : current.programs().values()) {
+      Deployment kept = backup.programs().get(held.name());
+      if (isFromBeforeTheGap(held) && (kept == null || kept.origin() != held.origin())) {
+        changes.add(new Change.RemoveProgram(held.origin()));
+      }
+    }
+    backup.programs().values().stream()
+        .filter(program -> isLost(program) && meansTheSameNow(program))
+        .forEach(program -> changes.add(adding(program)));
+  }
+
+  /** A new id alone says little, since the fleet resumes programs by itself. */
+  private boolean isFromBeforeTheGap(Deployment program) {
+    boolean mayBeReplacedSince =
+        program.id() > gap.after()
+            && program.history().stream()
+                .anyMatch(it -> it.cause() == ProgramVersion.Cause.REPLACED);
+    return program.origin() <= gap.after() && !mayBeReplacedSince;
+  }
+
+  private boolean isLost(Deployment program) {
+    return program.origin() > gap.after() && !QuestionName.isQuestion(program.name());
+  }
+
+  /** Its plans name a revision of the schema and tables, which may be others in this history. */
+  private boolean meansTheSameNow(Deployment program) {
+    boolean sameSchema =
+        leadsToTheBackupsSchema()
+            || program.runs().allMatch(run -> run.schemaRevision() <= gap.schemaRevision());
+    boolean sameTables =
+        backup.revisions().tables().equals(current.revisions().tables())
+            || program
+                .runs()
+                .map(Deployment::source)
+                .noneMatch(
+                    source ->
+                        backup.revisions().mayConcern(source)
+                            || current.revisions().mayConcern(source));
+    return sameSchema && sameTables;
+  }
+
+  /** The depots have passed its ids, so each run gets a new one. */
+  private static Change adding(Deployment program) {
+    List<Deployment> earlier =
+        program.earlierRuns().stream().map(run -> run.withId(Deployment.NO_ID, 0)).toList();
+    ProgramOptions options =
+        program.withEarlierRuns(earlier).options().withPrevious(Optional.empty());
+    return new Change.AddProgram(
+        program.name(), program.source(), program.since(), false, program.author(), options);
+  }
+}

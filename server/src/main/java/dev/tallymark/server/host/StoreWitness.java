@@ -1,0 +1,86 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.node.Batch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a depot's store that was put back by hand from one whose node has only restarted, and marks
+ * it as {@code tallymark restore} would have.
+ *
+ * <p>A directory outside the data directory names the store and its last durable write. That shows
+ * a data directory that has gone back in time, in whatever way. If the witness is missing, or is a
+ * copy itself, the store's own {@link StoreOrigin} still shows whether it is a copy.
+ */
+public record StoreWitness(String node, Path directory) {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreWitness.class);
+
+  private record Testimony(String lineage, long lastWrite, boolean isOriginal) {}
+
+  /** Before the node writes to the store. Returns the mark that each sync is to raise. */
+  Optional<SyncMark> examine(RocksStore opened, Path store) throws IOException {
+    Optional<StoreOrigin> origin = StoreOrigin.read(store);
+    boolean putBack = mayBePutBack(origin, store, opened.lastWrite());
+    if (putBack && SiteBackup.puttingBack(opened::get, node).orElse(null) instanceof Batch mark) {
+      LOG.warn("{} is a copy, or is older than it was, so it counts as restored", store);
+      opened.write(mark);
+      opened.sync();
+    }
+    String lineage =
+        origin.filter(_ -> !putBack).map(StoreOrigin::lineage).orElse(UUID.randomUUID().toString());
+    StoreOrigin.record(store, lineage);
+    return follow(lineage, opened.lastWrite());
+  }
+
+  private boolean mayBePutBack(Optional<StoreOrigin> origin, Path store, long lastWrite)
+      throws IOException {
+    if (testimony().orElse(null) instanceof Testimony said) {
+      if (origin.isEmpty()
+          || !origin.get().lineage().equals(said.lineage)
+          || lastWrite < said.lastWrite) {
+        return true;
+      }
+      if (said.isOriginal) {
+        return false; // as when the data was moved to a larger disk
+      }
+    }
+    return origin.isPresent() && !origin.get().describes(store);
+  }
+
+  private Optional<Testimony> testimony() {
+    try {
+      OptionalLong lastWrite = SyncMark.read(directory);
+      return StoreOrigin.read(directory).orElse(null) instanceof StoreOrigin origin
+              && lastWrite.isPresent()
+          ? Optional.of(
+              new Testimony(origin.lineage(), lastWrite.getAsLong(), origin.describes(directory)))
+          : Optional.empty();
+    } catch (IOException e) {
+      LOG.warn("cannot read {}: {}", directory, e.toString());
+      return Optional.empty();
+    }
+  }
+
+  /** A node serves without a witness rather than not at all. */
+  private Optional<SyncMark> follow(String lineage, long lastWrite) {
+    try {
+      Files.createDirectories(directory);
+      if (testimony().filter(said -> said.lineage.equals(lineage)).isEmpty()) {
+        StoreOrigin.delete(directory);
+      }
+      SyncMark.open(directory, lastWrite).close();
+      StoreOrigin.record(directory, lineage);
+      return Optional.of(SyncMark.open(directory, lastWrite));
+    } catch (IOException e) {
+      LOG.warn("cannot write to {}: {}", directory, e.toString());
+      return Optional.empty();
+    }
+  }
+}
