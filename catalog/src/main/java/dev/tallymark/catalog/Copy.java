@@ -174,7 +174,8 @@ final class Copy {
   private boolean givesAnOldIdANewMeaning(Fleet next) {
     for (Deployment program : next.programsNotIn(fleet)) {
       List<Deployment> known = runsNamed(program.name());
-      if (program.runs().anyMatch(run -> run.id() <= version() && !isAmong(known, run)) || hasAnswersOfAnother(program)) {
+      if (program.runs().anyMatch(run -> run.id() <= version() && !isAmong(known, run))
+          || hasAnswersOfAnother(program)) {
         if (refused != next.version()) {
           refused = next.version();
           refusedIds = idsWithANewMeaning(next);
@@ -193,8 +194,12 @@ final class Copy {
   /** A program keeps its origin under a new id, and answers are filed by that. */
   private boolean hasAnswersOfAnother(Deployment program) {
     boolean knownByThatName =
-        fleet.programs().get(program.name()) instanceof Deployment held && held.origin() == program.origin();
-    return keepsAnswers && program.origin() <= version() && !knownByThatName && withOriginOf(program).findAny().isPresent();
+        fleet.programs().get(program.name()) instanceof Deployment held
+            && held.origin() == program.origin();
+    return keepsAnswers
+        && program.origin() <= version()
+        && !knownByThatName
+        && withOriginOf(program).findAny().isPresent();
   }
 
   private Stream<Deployment> withOriginOf(Deployment program) {

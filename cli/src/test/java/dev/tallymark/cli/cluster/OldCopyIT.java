@@ -69,9 +69,12 @@ class OldCopyIT {
 
       Path saved = temp.resolve("saved");
       succeed(tallymark("backup", "--dir", dir, "d000-a", "--to", saved));
-      Shell.Outcome salvaged = tallymark("salvage", "--dir", dir, "scan", "--from", saved, "--as", "d000");
-succeed(salvaged);
-String facts = salvaged.output()
+      Shell.Outcome salvaged =
+          tallymark("salvage", "--dir", dir, "scan", "--from", saved, "--as", "d000");
+      succeed(salvaged);
+      String facts =
+          salvaged
+              .output()
               .lines()
               .filter(line -> line.startsWith("{"))
               .collect(Collectors.joining("\n"));

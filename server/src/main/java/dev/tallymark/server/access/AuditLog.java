@@ -1,8 +1,8 @@
 package dev.tallymark.server.access;
 
-import java.nio.ByteBuffer;
 import dev.tallymark.server.Json;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
