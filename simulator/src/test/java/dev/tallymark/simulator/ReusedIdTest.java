@@ -27,8 +27,11 @@ class ReusedIdTest {
   @Test
   void theDepotDoesNotSendTheLostProgramsTuplesForTheNewOne() {
     Deployment departed = loseAProgramAndUseItsIdAgain();
+    // Otherwise the catalog would bring it back before the twin asks.
+    Runnable mend = deafen("d001");
     scanAndExpectNothingWrong(departed);
 
+    mend.run();
     fleet.propose(new Change.RemoveProgram(departed.id()));
     assertThat(fleet.answers("t0", add("departed", "depart"))).containsExactly(List.of("gone"));
   }

@@ -85,10 +85,10 @@ class OldCopyIT {
       }
 
       assertThat(owner.insist("GET", SCANS, "").is(200).text())
-          .containsOnlyOnce("Before")
-          .containsOnlyOnce("Open");
+          .containsOnlyOnce("\"Before\"")
+          .containsOnlyOnce("\"Open\"");
       assertThat(owner.insist("GET", SCANS + "_late", "").is(200).text())
-          .containsOnlyOnce("Closed")
+          .containsOnlyOnce("\"Closed\"")
           .doesNotContain("Before");
     }
   }
