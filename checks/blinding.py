@@ -128,6 +128,16 @@ def count_ledgers(t, ann, earlier, before_faults=False):
             t.probe("ledger", not account["values"], f"nothing may be disclosed for {account}")
 
 
+def ask_in_vain(t, eve):
+    """Only a crash may add to the ledger of someone with a cap of 0, and there is none now."""
+    counted = lambda: {depot: ledger(t, depot).get("authors", {}).get("eve", {}).get("values", 0) for depot in t.scanners}
+    before = counted()
+    for hours in range(0, 30, 3):
+        eve.call("POST", "/v1/ask", f".decl out(parcel: symbol) .output out out(p) :- scan{{parcel: p, at: t}}, {hours}h <= t, t < {hours + 3}h.")
+    after = counted()
+    t.probe("ledger", after == before, f"with no crash, the ledgers of a cap of 0 went from {before} to {after}")
+
+
 def search(t, disclosed):
     """No other parcel is in the traffic between sites, or in a tally node's files or logs."""
     f = t.fleet
@@ -182,5 +192,6 @@ def blinding(t):
     until(lambda: t.tally["ann is refused"] >= 3, 60)
     t.finish()
     count_ledgers(t, ann, earlier)
+    ask_in_vain(t, eve)
     t.probe("checker", ann.seen and t.tally["ann is refused"] and t.tally["parcels found"], "the cap or the search proves nothing")
     t.notes.append(f"ann saw {len(ann.seen)} parcels; {dict(t.tally)}; ledgers {earlier}")

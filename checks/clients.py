@@ -127,7 +127,7 @@ class Subscriber:
     def __init__(self, run, name, node=None, cursor=None):
         self.run, self.name, self.node, self.random = run, name, node, random.Random(f"{run.seed}{name}")
         self.progress, self.cursor, self.rows, self.stopped, self.events = -1, cursor, set(), False, []
-        self.moves, self.suspended = 0, False
+        self.suspended = False
         self.entry = {"name": name, "node": node, "events": self.events}
         run.record["subscriptions"].append(self.entry)
         self.thread = spawn(run, self.work)
@@ -165,9 +165,7 @@ class Subscriber:
                 elif line == b"\n" and "data" in fields:
                     self.take(fields)
                     fields = {}
-                    # Leave in the middle of a burst, but not for ever: each move may start again at the last progress.
-                    if not self.node and self.moves < 3 and self.random.random() < 0.002:
-                        self.moves += 1
+                    if not self.node and self.random.random() < 0.002:  # Leave in the middle of a burst.
                         return
         finally:
             link.close()
@@ -177,7 +175,6 @@ class Subscriber:
         self.events.append((fields["event"], now(), data))
         self.cursor = fields.get("id", self.cursor)
         if fields["event"] == "progress":
-            self.moves *= data["through"] <= self.progress
             self.progress = max(self.progress, data["through"])
         elif fields["event"] != "answer":
             self.suspended = {"suspended": True, "resumed": False}.get(fields["event"], self.suspended)

@@ -5,6 +5,9 @@ from collections import Counter, defaultdict
 import timeline
 from model import ALL, COLUMNS, FOREVER, RELATION, Model, clock
 
+# These models do not list the later derivations of a row, so they cannot say that it must not come after a `start`.
+FIRST_DERIVATIONS_ONLY = ("route_in_trouble", "reached", "nested", "carried", "aboard")
+
 
 def acknowledged(posts):
     """The facts that the replies say are stored, with the late ones apart."""
@@ -182,12 +185,10 @@ class Judge:
 
     def subscription(self, s):
         entry, model = self.r["programs"][s["name"]], self.model(s["name"])
-        due = sorted(((min(max([last] + [n[1] for n in needs]) for last, needs in ways), row)
-                      for row, ways in model.items()), reverse=True)
-        if "rules" in entry:
-            due = sorted(self.models[s["name"]][1], reverse=True)
-        if entry.get("start") is not None:  # Answers that were final by then may come, and need not.
-            due = [(time, row) for time, row in due if time > entry["start"]]
+        start = -FOREVER if entry.get("start") is None else entry["start"]
+        after_start = {row: min(times) for row, ways in model.items() if (times := [t for t in map(timeline.final_at, ways) if t > start])}
+        owed = self.models[s["name"]][1] if "rules" in entry else ((time, row) for row, time in after_start.items())
+        due = sorted(((time, row) for time, row in owed if time > start), reverse=True)
         have, here, progress, node = set(), set(), -FOREVER, None
         gone, covered, shape = -FOREVER, -FOREVER, entry["program"].split(".")[0]
         for kind, when, data in s["events"]:
@@ -212,8 +213,8 @@ class Judge:
             elif kind in ("suspended", "resumed"):
                 self.hold("not-suspended", "an answer came after the progress" not in data.get("reason", ""), f"{where}: {kind} {data}")
                 lost = "state is lost" in data.get("reason", "")
-                excused = any(name == s["name"] and start <= when and (kind == "resumed" or lost == bool(for_loss))
-                              for name, start, for_loss in self.r["suspensions"])
+                excused = any(name == s["name"] and begun <= when and (kind == "resumed" or lost == bool(for_loss))
+                              for name, begun, for_loss in self.r["suspensions"])
                 rebuilding = (any(start <= when <= end for start, end in self.r["rebuilds"])
                               and (kind == "resumed" or "state is lost: no node has what other shards sent" in data["reason"]))
                 self.hold("not-suspended", rebuilding or excused and (self.r["keep_facts"] or not lost), f"{where}: {kind} {data}")
@@ -231,6 +232,8 @@ class Judge:
                         continue
                 if self.r["end"]:  # A run that was cut short does not know all of the facts.
                     self.hold("right", right, f"{where}: {row} is not in the model")
+                if right and shape not in FIRST_DERIVATIONS_ONLY and self.r["end"]:
+                    self.hold("start", row in after_start, f"{where}: {row} has no derivation after the start")
                 if right:
                     self.answer(f"{where}: {row}", when, data, model[row], entry["since"])
         if self.r["end"] and not entry["removed"] and not entry.get("stopped") and not s.get("left"):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The independent check (docs/independent-check.md). Exits with 1 if a promise is broken."""
+"""The independent check (docs/independent-check.md). Exits with 1 if a promise is broken, and otherwise with 2 if a time limit was missed on an overloaded machine."""
 import argparse
 import os
 import pickle
@@ -86,7 +86,7 @@ def report(name, record, notes):
         missed = doctor.unnoticed(name, record)
         judge.hold("checker", not missed, f"forgeries passed: {missed}")
         notes.append(f"{len(doctor.FORGERIES[name]) - len(missed)} of {len(doctor.FORGERIES[name])} forgeries of this record were caught")
-    print(f"== {name}: {'BROKEN' if judge.broken else 'kept'}; {sum(map(len, judge.facts.values()))} facts, "
+    print(f"== {name}: {'BROKEN' if judge.broken else 'INCONCLUSIVE' if record['inconclusive'] else 'kept'}; {sum(map(len, judge.facts.values()))} facts, "
           f"{(now() - record['began']) / 1000:.0f} s, load {os.getloadavg()[0]:.0f}")
     print("   checked:", ", ".join(f"{promise} {count}" for promise, count in sorted(judge.checked.items())))
     refused = sum("refused" in entry for entry in record["programs"].values())
@@ -98,7 +98,7 @@ def report(name, record, notes):
     for promise, details in judge.broken.items():
         for detail in details[:30 if promise == "api" else 4]:
             print(f"   BROKEN {promise} (1 of {len(details)}): {detail[:1200]}")
-    return 1 if judge.broken else 0
+    return 1 if judge.broken else 2 if record["inconclusive"] else 0
 
 
 def main():
@@ -116,20 +116,24 @@ def main():
     end = time.time() + LIMIT
 
     def lane(names):
-        failed = []
+        exits = []
         for name in names:
             if name in options.only or not options.only:
                 done = subprocess.run([sys.executable, __file__, name, "--play", str(max(1, int(end - time.time()))),
                                        "--seed", str(options.seed), *(["--keep", options.keep] if options.keep else [])],
                                       stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
                 print(done.stdout, end="", flush=True)
-                failed += [name] * (done.returncode != 0)
-        return failed
+                exits.append((name, done.returncode))
+        return exits
 
     with ThreadPoolExecutor(len(LANES)) as pool:
-        failed = sum(pool.map(lane, LANES), [])
-    print(f"Broken in: {' '.join(failed)}" if failed else "Every promise that was checked was kept.")
-    return 1 if failed else 0
+        exits = sum(pool.map(lane, LANES), [])
+    failed, unsure = [name for name, code in exits if code not in (0, 2)], [name for name, code in exits if code == 2]
+    if unsure:
+        print(f"A time limit was missed while the machine was overloaded. Run these on a quiet one: {' '.join(unsure)}")
+    if failed or not unsure:
+        print(f"Broken in: {' '.join(failed)}" if failed else "Every promise that was checked was kept.")
+    return 1 if failed else 2 if unsure else 0
 
 
 if __name__ == "__main__":

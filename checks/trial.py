@@ -22,7 +22,7 @@ class Trial:
         self.over = self.calm = False
         self.churning, self.seals, self.subscribers, self.scanners, self.notes = threading.Lock(), [], [], {}, []
         self.record = {key: [] for key in ("posts", "closes", "subscriptions", "audits", "evidence", "probes", "one_disk", "faults",
-                                              "moves", "suspensions", "rebuilds", "revisions", "questions", "explanations")}
+                                              "moves", "suspensions", "rebuilds", "revisions", "questions", "explanations", "inconclusive")}
         self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None,
                            written_off=None, tables={}, epoch=0)
         self.epoch, self.scanner, self.tally = 0, Scanner, Counter()
@@ -53,11 +53,11 @@ class Trial:
         self.record["probes"].append((promise, bool(kept), detail))
 
     def timed(self, promise, seconds, limit, what):
-        """A limit that is missed while more threads want to run than there are cores proves nothing either way."""
+        """A limit that is missed while more threads want to run than there are cores proves nothing either way, so the scenario has not passed."""
         load, cores = os.getloadavg()[0], os.cpu_count()
         text = f"{what}: {seconds:.2f} s (limit {limit} s, load {load:.0f} on {cores} cores)"
         if seconds > limit and load > cores:
-            text = "INCONCLUSIVE " + text
+            self.record["inconclusive"].append(text := "INCONCLUSIVE " + text)
         else:
             self.probe(promise, seconds <= limit, text)
         self.notes.append(text)

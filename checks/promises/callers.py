@@ -24,7 +24,8 @@ def forbidden_calls(role, run):
              (tally, "PUT", "/v1/programs/local/priority", {"priority": "background"}),
              (tally, "PUT", "/v1/programs/intruder?priority=critical", QUIET_PROGRAM), (tally, "PUT", "/v1/blinding/caps", {"values": 0}),
              (depot, "GET", "/v1/facts/scan", None), (depot, "POST", "/v1/facts/customs", fact), (depot, "POST", "/v1/close", {"through": 1}),
-             ("d000-a", "PUT", "/v1/clock", {"mode": "manual"}), ("d000-a", "GET", "/v1/disclosures", None)]
+             ("d000-a", "PUT", "/v1/clock", {"mode": "manual"}), ("d000-a", "GET", "/v1/disclosures", None),
+             ("d000-a", "POST", "/v1/close", {"through": 2 ** 63 - 1})]
     if role != "analyst":
         calls += [(tally, "GET", "/v1/programs/alert/rows", None), (tally, "PUT", "/v1/programs/intruder", QUIET_PROGRAM)]
     return calls

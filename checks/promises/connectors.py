@@ -2,12 +2,14 @@
 import contextlib
 import http.server
 import json
+import math
 import os
 import shutil
 import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -23,11 +25,14 @@ for answer in tallymark.Client.from_cluster(sys.argv[1]).subscribe(sys.argv[2]):
 PRODUCER = """
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** Writes to Kafka what its standard input orders, and answers each "flush" with "done". */
+/** Writes to Kafka what its standard input orders, prints a topic on "read", and answers each "flush" with "done". */
 void main(String[] arguments) throws Exception {
   Map<String, Object> settings = Map.of("bootstrap.servers", arguments[0]);
   var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
@@ -42,6 +47,17 @@ void main(String[] arguments) throws Exception {
         var mark = new ProducerRecord<String, String>(words[1], Integer.valueOf(words[2]), null, null);
         mark.headers().add("tallymark-close", words[3].getBytes(StandardCharsets.UTF_8));
         sent.add(producer.send(mark));
+      }
+      case "read" -> {
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+          var partition = new TopicPartition(words[1], 0);
+          consumer.assign(List.of(partition));
+          consumer.seekToBeginning(List.of(partition));
+          long end = consumer.endOffsets(List.of(partition)).get(partition);
+          while (consumer.position(partition) < end) {
+            consumer.poll(Duration.ofMillis(200)).forEach(record -> IO.println("record " + record.value()));
+          }
+        }
       }
       default -> {
         for (Future<?> one : sent) {
@@ -128,17 +144,21 @@ class Postgres:
 
 
 class Sinks:
-    """A webhook and `tail` read `alert`. PostgreSQL and the Python package read `stream`."""
+    """A webhook, the Kafka sink and `tail` read `alert`. PostgreSQL and the Python package read `stream`."""
 
     def __init__(self, run):
         self.run, self.rng, self.hooked = run, run.random("sinks"), []
+        self.fussy, self.room = [], 5  # what the receiver took at its other path, where it refuses all beyond its room
         self.receiver = http.server.ThreadingHTTPServer(("127.0.0.1", 0), self.handler())
         self.receiver.handle_error = lambda *_: None  # a sink that is killed breaks its connection
         run.spawn(self.receiver.serve_forever)
         self.database = Postgres()
         run.cleanups += [self.receiver.shutdown, self.database.crash, lambda: shutil.rmtree(self.database.home)]
         product, cluster = run.fleet.product, ("--cluster", run.fleet.dir)
-        connect = (product / "bin/tallymark", "connect")
+        self.connect = connect = (product / "bin/tallymark", "connect")
+        run.kafka.produce(["topic alerts 1"])
+        self.kafka = Process(run, "kafka-sink", (*connect, "kafka-sink", *cluster, "--program", "alert", "--cursor", run.root / "kafka.cursor",
+                                                 "--brokers", run.kafka.address, "--topic", "alerts"))
         self.webhook = Process(run, "webhook", (*connect, "webhook", *cluster, "--program", "alert", "--cursor", run.root / "webhook.cursor",
                                                 "--to", f"http://127.0.0.1:{self.receiver.server_port}/"))
         self.postgres = Process(run, "postgres", (*connect, "postgres", *cluster, "--program", "stream", "--to", self.database.url))
@@ -149,9 +169,11 @@ class Sinks:
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
                 row, takes = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["row"], sinks.rng.random() > 0.01
+                if self.path == "/fussy":
+                    takes = len(sinks.fussy) < sinks.room
                 if takes:
-                    sinks.hooked.append(row)
-                self.send_response(204 if takes else 503)
+                    (sinks.fussy if self.path == "/fussy" else sinks.hooked).append(row)
+                self.send_response(204 if takes else 400 if self.path == "/fussy" else 503)
                 self.send_header("Content-Length", "0")
                 self.end_headers()
 
@@ -163,17 +185,49 @@ class Sinks:
     def work(self):
         while not self.run.winding_down.wait(self.rng.uniform(3, 9)):
             self.run.record.note("sunk", sink="postgres", program="stream", **self.database.table("stream_out"))
-            if victim := self.rng.choice((self.webhook, self.postgres, None)):
+            if victim := self.rng.choice((self.webhook, self.postgres, self.kafka, None)):
                 with victim.killed():
                     pass
             else:
                 self.database.crash()
                 self.database.start()
 
+    def await_stop(self, sink, cause, **members):
+        until(lambda: sink.process.poll() is not None, 30)
+        self.run.record.note("sink stopped", cause=cause, exit=sink.process.poll(), log=sink.log.read_text(errors="replace")[-300:], **members)
+        sink.process.kill()
+
+    def refuse_an_answer(self):
+        """Another webhook sink must stop at a refusal. It is started again, and must then have skipped nothing."""
+        sink = Process(self.run, "refused-webhook", (*self.connect, "webhook", "--cluster", self.run.fleet.dir, "--program", "alert", "--cursor", self.run.root / "fussy.cursor",
+                                                     "--to", f"http://127.0.0.1:{self.receiver.server_port}/fussy"))
+        self.await_stop(sink, "a refusal")
+        self.room = math.inf
+        sink.start()
+        return sink
+
+    def change_the_program_of_a_table(self):
+        run, tallies, path = self.run, self.run.fleet.tallies, "/v1/programs/doomed"
+        run.insist("attack's deploy", tallies, "PUT", path, model.source("selected", "pickup", 0), program="doomed")
+        sink = Process(run, "doomed", (*self.connect, "postgres", "--cluster", run.fleet.dir, "--program", "doomed", "--to", self.database.url))
+        if not until(lambda: self.database.table("doomed_out")["rows"], 60, 0.5):
+            run.record.note("stuck", what="a new PostgreSQL sink stores nothing")
+        run.insist("delete", tallies, "DELETE", path, program="doomed")
+        self.await_stop(sink, "its program was deleted")
+        before = len(self.database.table("doomed_out")["rows"])
+        run.insist("attack's deploy", tallies, "PUT", path, model.source("selected", "out", 0), program="doomed")
+        sink.start()
+        self.await_stop(sink, "its table has another program's answers")
+        run.record.note("table of another program", before=before, after=len(self.database.table("doomed_out")["rows"]))
+        run.insist("delete", tallies, "DELETE", path, program="doomed")
+
     def last_look(self, end, seconds):
         """`/rows` only says how long to wait. The judge holds each sink against the model."""
+        self.change_the_program_of_a_table()
+        refused = self.refuse_an_answer()
         deadline = time.time() + seconds
-        for process, program, rows in ((self.webhook, "alert", lambda: list(self.hooked)), (self.tail, "alert", self.tail.rows), (self.python, "stream", self.python.rows),
+        for process, program, rows in ((self.kafka, "alert", lambda: self.run.kafka.rows("alerts")), (refused, "alert", lambda: list(self.fussy)),
+                                       (self.webhook, "alert", lambda: list(self.hooked)), (self.tail, "alert", self.tail.rows), (self.python, "stream", self.python.rows),
                                        (self.postgres, "stream", lambda: self.database.table("stream_out")["rows"])):
             page = self.run.insist("last page", self.run.fleet.tallies, "GET", f"/v1/programs/{program}/rows?limit=10000").json
             awaited = {tuple(answer["row"].values()) for answer in page.get("answers", ())}
@@ -189,7 +243,7 @@ class Kafka:
     def __init__(self, run, depot):
         self.run, self.claims, product = run, [], run.fleet.product
         address, controller = (f"127.0.0.1:{claim_port(self.claims)}" for _ in range(2))
-        settings = run.root / "broker.properties"
+        self.address, self.lock, settings = address, threading.Lock(), run.root / "broker.properties"
         settings.write_text(f"""node.id=0
 process.roles=broker,controller
 listeners=PLAINTEXT://{address},CONTROLLER://{controller}
@@ -215,12 +269,19 @@ broker.session.timeout.ms=4000
                                               "--brokers", address, *topics, "--closes", "marks"))
 
     def produce(self, orders):
-        """Returns once Kafka has acknowledged them all."""
-        self.producer.stdin.write("".join(order + "\n" for order in orders) + "flush\n")
-        self.producer.stdin.flush()
-        while (line := self.producer.stdout.readline()) != "done\n":
-            if not line:
-                raise RuntimeError("the producer failed: " + (self.run.root / "producer.log").read_text()[-600:])
+        """Returns once Kafka has acknowledged them all, with the lines that were printed."""
+        with self.lock:
+            self.producer.stdin.write("".join(order + "\n" for order in orders) + "flush\n")
+            self.producer.stdin.flush()
+            printed = []
+            while (line := self.producer.stdout.readline()) != "done\n":
+                if not line:
+                    raise RuntimeError("the producer failed: " + (self.run.root / "producer.log").read_text()[-600:])
+                printed.append(line)
+            return printed
+
+    def rows(self, topic):
+        return [json.loads(line.removeprefix("record "))["row"] for line in self.produce([f"read {topic}"]) if line.startswith("record ")]
 
 
 class KafkaScanner(Scanner):

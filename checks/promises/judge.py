@@ -38,7 +38,7 @@ class Judge:
             self.connections[connection["program"]].append(connection)
 
     def run(self):
-        for check in (self.replies_to_scanners, self.audits, self.replacements, self.tables, self.refusals, self.final_catalog,
+        for check in (self.replies_to_scanners, self.audits, self.starts, self.replacements, self.lists_of_versions, self.tables, self.lists_of_tables, self.refusals, self.final_catalog,
                       self.questions, self.explanations, self.silences, self.healing, self.privacy):
             check()
         for program in self.history.programs.values():
@@ -72,9 +72,10 @@ class Judge:
                 if expired:
                     self.expect(self.may_expire(call["depot"], call["facts"][0][2], call["t"]), "R1 R4", "a fact expired too soon", *where)
             elif call["purpose"] == "misdated":
-                may_refuse = history.wall and call["facts"][0][2] > sent + 24 * 3_600_000
-                self.expect(status == 200 or status == 400 and may_refuse and call["reply"].get("far_ahead") == [0], "F3 F5",
+                is_far_ahead = history.wall and call["facts"][0][2] > sent + 24 * 3_600_000
+                self.expect(status == 200 or status == 400 and is_far_ahead and call["reply"].get("far_ahead") == [0], "F3 F5",
                             "a fact that is dated ahead was refused, though not as the interface says", *where)
+                self.expect(status != 200 or not is_far_ahead, "F15", "a fact that is over a day ahead of a wall clock was taken", *where)
             else:
                 self.expect(status == 200 and call["reply"]["acked"] == len(call["facts"]), "F3 F5", "a good batch was refused", *where)
                 for line in late:
@@ -109,7 +110,7 @@ class Judge:
 
     def fed_by(self, depot):
         """The promise of the connector or command that feeds the depot, if one does."""
-        return "".join(promise for kind, promise in (("produced", " C1"), ("ingested", " C5")) if any(call["facts"][0][1] == depot for call in self.of[kind][:1]))
+        return "".join(promise for kind, promise in (("produced", " C1"), ("ingested", " C5")) if any(call["facts"][0][1] == depot for call in self.of[kind]))
 
     # Answers
 
@@ -317,6 +318,61 @@ class Judge:
 
     def may_have_acted(self, call):
         return call["status"] in (0, 200) or call["status"] == 503 and " may " in call["reply"].get("detail", "")
+
+    def starts(self):
+        """The judge goes by the times in the replies, so they must be those that were asked for."""
+        for program in self.history.programs.values():
+            call, asked = program.deploy, program.deploy["query"]
+            start = call["reply"]["start"]
+            if asked.get("start") is not None:
+                is_right = start == asked["start"]
+            else:
+                is_right = start is None or self.history.wall and start <= call["t"] + self.clock_error(call)
+            self.expect(is_right and call["reply"]["since"] == program.since, "A13 P4", "a program has another start or since than was asked for",
+                        self.at(call), program.name, asked, start, call["reply"]["since"])
+        for ask in self.of["ask"]:
+            if question := ask["lines"][0].get("question"):
+                self.expect(ask["query"].items() <= question.items() or self.history.setting["retain"], "Q1",
+                            "a question has other times than were asked for", self.at(ask), ask["query"], question)
+
+    def clock_error(self, call):
+        return inf if any(fault["what"] == "wrong clock" for fault in self.faults_between(call["sent"], call["t"])) else 1000
+
+    def lists_of_versions(self):
+        """What each program owes is worked out from its list of versions, so every line of it must follow from the calls."""
+        for program in self.history.programs.values():
+            for call in program.listings:
+                where = (self.at(call), program.name, "at", call["node"])
+                if self.expect(program.is_own(call), "P2 P3", "a node lists the versions of another program of that name", *where) and program.timeline:
+                    self.list_of_versions(program, call, where)
+
+    def list_of_versions(self, program, listing, where):
+        listed, source = listing["reply"]["versions"], program.deploy["source"]
+        changes = [(kind, call) for kind in ("replace", "restore") for call in self.of[kind] if call["program"] == program.name]
+        self.expect([version["version"] for version in listed] == list(range(1, len(listed) + 1)) and listed[0]["cause"] == "deployed", "V4",
+                    "the list of versions has a gap", *where)
+        for number, version in enumerate(listed):
+            begins, told = time_or(version["from"], -inf), (*where, {key: version[key] for key in ("version", "cause", "from", "through")})
+            ends = max(begins, min((time_or(later["from"], -inf) for later in listed[number + 1:]), default=inf))
+            self.expect(time_or(version["through"], inf if version is listed[-1] else -inf) == ends, "V1 V4", "a version does not end where a later one begins", *told)
+            if version["cause"] == "new_table":
+                in_force = [earlier for earlier in listed[:number] if earlier["cause"] != "new_table" and time_or(earlier["from"], -inf) <= begins] or listed[:1]
+                times = {table.after for relation in model.SHAPES[model.identify(version["source"])[0]].tables for table in self.history.tables[relation]}
+                times |= {earlier["from"] for earlier in in_force}  # a version that has yet to begin is made anew
+                self.expect(begins in times and version["source"] == in_force[-1]["source"], "V5", "a version for a new table has other rules, or no table begins then", *told)
+            elif number:
+                self.expect(any(self.may_have_acted(call) and call["start"] in (None, begins) and call.get("source", source) == version["source"] for _, call in changes),
+                            "F5 V4", "a version is listed that no call asked for", *told)
+        for kind, call in changes:
+            if call["status"] == 200 and call["t"] < listing["sent"]:
+                self.expect(any((version["source"], version["from"]) == (call.get("source", source), call["reply"]["start"]) for version in listed), "P1 P2 V4",
+                            "a node's list of versions lacks a confirmed change", *where, kind, self.at(call), call["reply"]["start"])
+
+    def lists_of_tables(self):
+        for relation, tables in self.history.tables.items():
+            for table in tables[1:]:
+                self.expect(any(call["relation"] == relation and len(call["rows"]) == len(table.rows) and call["start"] in (None, table.after) for call in self.of["table"]),
+                            "F5 V5", "a table is listed that no call put, or at another time", relation, table.after)
 
     def replacements(self):
         for call in self.of["restore"]:

@@ -25,7 +25,8 @@ MISTAKES = {
 # What each fault must not hold up.
 ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5"}
 PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5", "heavy programs": "B9 P10"}
-SINKS = {"webhook": "C2", "postgres": "C3", "tail": "C4", "python": "C4", "source": "C1"}
+SINKS = {"webhook": "C2", "postgres": "C3", "tail": "C4", "python": "C4", "source": "C1", "kafka-sink": "C2", "refused-webhook": "C6"}
+AT_LEAST_ONCE = ("webhook", "kafka-sink", "refused-webhook")
 
 
 def judge(entries):
@@ -42,7 +43,8 @@ def judge(entries):
 class WholeJudge(Judge):
     def run(self):
         super().run()
-        for check in (self.going_on, self.deadlines, self.sites, self.tokens, self.mistakes, self.trials, self.held, self.origins, self.connectors):
+        for check in (self.going_on, self.deadlines, self.sites, self.tokens, self.mistakes, self.trials, self.held, self.origins, self.connectors,
+                      self.expiry, self.moves, self.limits):
             check()
 
     def is_troubled(self, node, begun, ended):
@@ -91,14 +93,54 @@ class WholeJudge(Judge):
             self.expect(reported, "F11", "a site that went back in time is not reported", self.at(seen), seen["depot"], seen["troubles"])
             self.expect(seen["status_exit"] == 1, "C5 H9", "status does not exit with 1 while a site is in trouble", self.at(seen), seen["status_exit"])
         for command in self.of["command"]:
-            self.expect(command["exit"] == 0, {"backup": "F16", "restore": "F14", "certify": "S7", "up": "H8"}[command["words"][0]],
+            self.expect(command["exit"] == 0, {"backup": "F16", "restore": "F14", "certify": "S7", "up": "H8", "move-node": "G4 G6"}[command["words"][0]],
                         "a command of the runbook failed", self.at(command), command["words"][:2], command["output"])
         for attempt in self.of["restore over a store"]:
             self.expect(attempt["exit"] != 0, "F14", "restore replaced a store", self.at(attempt))
         for call in self.of["upgraded"]:
             self.expect(call["status"] == 200, "H8", "a node that was upgraded does not serve", self.at(call), call["node"], call["reply"])
+        for store in self.of["damaged store"]:
+            if store["found"]:
+                self.expect(any(store["kept"]), "H10", "a store that was found damaged was not kept", self.at(store), store["node"])
         for listing in self.of["data directory"]:
             self.expect(listing["mode"] & 0o077 == 0, "S11", "others can read a data directory", listing["node"], oct(listing["mode"]))
+
+    def expiry(self):
+        calls = [call for call in self.of["retention"] if call["status"] == 200]
+        for call in calls:
+            through = time_or(call["reply"].get("expired_through"), -inf)
+            told = max((time_or(earlier["reply"].get("expired_through"), -inf) for earlier in calls if earlier["t"] < call["sent"]), default=-inf)
+            self.expect(through >= told, "P2 R4", "expired_through fell", self.at(call), call["node"], through, "<", told)
+            # The wrong close is no `close` of the record.
+            self.expect(through <= self.history.furthest_close(call["t"]) - self.history.setting["retain"], "R4",
+                        "expired_through is beyond the true closes less the retention", self.at(call), call["node"], through)
+        for call in self.of["facts"]:
+            if call["purpose"] == "repeat" and call["status"] not in UNKNOWN and self.history.setting["retain"]:
+                audits = [audit for audit in self.of["audit"] if (audit["depot"], audit["stream"]) == (call["depot"], "scan")]
+                acked, fact = self.history.stored["scan"][model.FACT["scan"](*call["facts"][0])], call["facts"][0]
+                if any(acked < audit["sent"] and audit["t"] <= call["sent"] and fact not in audit["facts"] for audit in audits[-2:]):
+                    self.expect(call["status"] == 409 and fact not in audits[-1]["facts"], "R4", "the retry of an expired fact was not refused, or was stored", self.at(call), call["status"], fact)
+
+    def moves(self):
+        for attempt in self.of["early move"]:
+            self.expect(attempt["exit"] != 0, "G6", "a node was moved while it answered", self.at(attempt), attempt["node"])
+        for old in self.of["old machine"]:
+            self.expect(200 not in old["statuses"], "G6 S7", "the old machine of a moved node serves", self.at(old), old["node"], old["statuses"])
+        for call in self.of["known to the backup"]:
+            self.expect(call["status"] == 200, "F16 P1", "a restore of the catalog lost a program that only the backup had", self.at(call), call["status"])
+
+    def limits(self):
+        for past in self.of["past the limits"]:
+            self.expect(past["suspended"] and not past["rows"] and time_or(past["through"], -inf) < past["first_fact"], "L3",
+                        f"a program was not suspended at {past['what']} past the limits", self.at(past), past["suspended"], past["rows"], past["through"])
+        if "shares" in self.history.programs:
+            self.also("L3")
+        for call in self.of["offsite deploy"]:
+            refused = call["status"] == 422 and any(found["code"] == "offsite-limit" for found in call["reply"].get("diagnostics", ()))
+            self.expect(call["status"] in (200, 201) if call["fits"] else refused, "S4", "the offsite limit was misjudged", self.at(call), call["program"], call["status"], call["reply"].get("detail"))
+        for rows in self.of["rows off site"]:
+            if rows["while_needed"]:  # otherwise the search proves nothing
+                self.expect(not rows["afterwards"], "S4", "rows for single facts outlast their window at a tally node", self.at(rows), rows["afterwards"])
 
     def tokens(self):
         def has_expired(call):
@@ -165,13 +207,19 @@ class WholeJudge(Judge):
             lacking = [row for stamp, row in program.timeline.owed if stamp <= time_or(sunk["through"], -inf) and row not in rows]
             self.expect(not false, promises, "a client or sink has a false answer", *where, false[:3])
             self.expect(not lacking, promises, "a client or sink lacks an answer", *where, len(lacking), lacking[:3])
-            if sunk["sink"] != "webhook":
+            if sunk["sink"] not in AT_LEAST_ONCE:
                 self.expect(max(rows.values(), default=1) == 1, promises, "a client or sink has an answer twice", *where, rows.most_common(1))
         for ended in self.of["client ended"]:
             if ended["name"] in SINKS:
                 self.expect(ended["by_itself"] is None, SINKS[ended["name"]], "a client or connector stopped by itself", self.at(ended), ended["name"], ended["log"])
+        for stopped in self.of["sink stopped"]:
+            self.expect(stopped["exit"] == 1, "C6", f"a sink did not stop with 1: {stopped['cause']}", self.at(stopped), stopped["exit"], stopped["log"])
+        for table in self.of["table of another program"]:
+            self.expect(table["before"] == table["after"], "C6", "a sink changed a table that holds another program's answers", table["before"], table["after"])
         for verified in self.of["verified"]:
             self.expect(verified["exit"] == (1 if verified["miscount"] else 0), "A14 C5", "verify judged a seal wrongly", verified["miscount"], "exit", verified["exit"])
+        for stopped in self.of["history stopped"]:
+            self.expect(stopped["exit"] in (0, 3, -9), "C5", "a load of history could not be run again", self.at(stopped), stopped["exit"])
         for ingested in self.of["ingested"]:
             self.expect(ingested["exit"] == 0, "C5", "ingest failed on a good file", self.at(ingested), ingested["exit"])
 

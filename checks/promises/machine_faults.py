@@ -1,6 +1,7 @@
 """Episodes in which a machine fails: its power, its disk or its clock. Others demand that the fleet goes on during a fault."""
 import contextlib
 import time
+from pathlib import Path
 
 from faults import Faults
 from fleet import now, until
@@ -28,13 +29,17 @@ class MachineFaults(Faults):
         self.fleet.start(*nodes)
 
     @contextlib.contextmanager
-    def damage(self, *nodes):
-        self.fleet.kill(*nodes)
-        with self.noted("damage", nodes):
-            for node in nodes:
-                self.flip_a_bit(node)
+    def damage(self, node):
+        self.fleet.kill(node)
+        data, log = Path(self.fleet.nodes[node]["data"]), Path(self.fleet.nodes[node]["log"])
+        kept, logged = set(data.glob("damaged-*")), log.stat().st_size
+        with self.noted("damage", [node]):
+            self.flip_a_bit(node)
             yield
-        self.fleet.start(*nodes)
+        self.fleet.start(node)
+        until(lambda: self.fleet.call(node, "GET", "/v1/health", timeout=3).json.get("checked"), PATIENCE_SECONDS, 0.5)
+        self.run.record.note("damaged store", node=node, found=b"damaged" in log.read_bytes()[logged:],
+                             kept=[len(list(store.rglob("*"))) for store in set(data.glob("damaged-*")) - kept])
 
     def flip_a_bit(self, node):
         flip_a_bit(self.rng, self.fleet.nodes[node]["data"])
