@@ -1,4 +1,8 @@
 package dev.tallymark.catalog;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.In;
 
 import static dev.tallymark.catalog.Cluster.add;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -137,5 +141,34 @@ class CallerLimitsTest {
     Transition next = Transition.of(fleet, change);
     fleet = next.fleet();
     return next.outcome() == Outcome.CHANGED;
+  }
+
+  @Test
+  void twoDifferentExtractsCannotShareAnId() {
+    fleet = Transition.of(fleet, addWithExtracts("first", "a")).fleet();
+
+    assertThat(Transition.of(fleet, addWithExtracts("same", "a")).outcome())
+        .isEqualTo(Outcome.CHANGED);
+    assertThat(Transition.of(fleet, addWithExtracts("other", "b")).outcome())
+        .isEqualTo(Outcome.REFUSED);
+
+    fleet = SmallFleet.genesis(Schema.EMPTY, 1, 1, 3, 1).fleet();
+    assertThat(Transition.of(fleet, addWithExtracts("both", "a", "b")).outcome())
+        .isEqualTo(Outcome.REFUSED);
+  }
+
+  /** All these forms bear one id, as if their author had searched for them. */
+  private static Change addWithExtracts(String name, String... forms) {
+    var outline =
+        new Out()
+            .list(List.of(forms), (form, out) -> out.natural(0).fixed(7).text(form))
+            .flag(false);
+    return new Change.AddProgram(
+        name,
+        name,
+        Time.NEVER,
+        false,
+        Bearer.ADMIN,
+        ProgramOptions.DEFAULT.withOutline(Outline.read(new In(outline.toBytes()))));
   }
 }

@@ -38,8 +38,9 @@ final class ClosesReporter {
     List<Mark> marks = log.prefix(log.committed()).marks();
     List<Integer> ended = endedStreams(marks);
     boolean hasLeft = !marks.isEmpty() && ended.size() == marks.size();
-    return new Change.ReportCloses(
-        depot, new SiteCloses(hasLeft ? Time.FOR_EVER : leastFinite(marks), ended, true));
+    long least = log.index().newestClock() == Time.NEVER ? Time.NEVER : SiteCloses.ONLY_FACTS;
+    long through = hasLeft ? Time.FOR_EVER : Math.max(least, leastFinite(marks));
+    return new Change.ReportCloses(depot, new SiteCloses(through, ended, true));
   }
 
   static List<Integer> endedStreams(List<Mark> marks) {

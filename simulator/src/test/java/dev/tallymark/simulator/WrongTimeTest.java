@@ -49,6 +49,39 @@ class WrongTimeTest {
   }
 
   @Test
+  void norWhileTheOthersHaveFactsButHaveNotClosedYet() {
+    fleet.world.setWallMillis(50 * YEAR);
+    retain(7 * DAY);
+    fleet.world.run(10_000);
+    fleet.scan("P", "d000", HOUR, "arrive");
+    fleet.world.run(10_000);
+    fleet.scan("misdated", "d001", 70 * YEAR, "arrive");
+    fleet.close(71 * YEAR, "d001");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isNegative();
+
+    fleet.close(9 * DAY, "d000");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isBetween(0L, 2 * DAY);
+  }
+
+  @Test
+  void theAgreementOfTheDepotsTakesNoFurtherTicks() {
+    retain(7 * DAY);
+    for (int round = 1; round <= 8; round++) {
+      fleet.scan("P" + round, "d001", round * 10 * DAY - 9 * DAY, "arrive");
+      long before = fleet.catalog.fleet().retention().expiredThrough();
+      for (String depot : List.of("d000", "d001", "d002")) {
+        long through = round * 10 * DAY;
+        fleet.member(depot + "-a").call(node -> node.close(through, Depot.ALL_STREAMS, _ -> {}));
+      }
+      fleet.world.run(1_700);
+      assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThan(before);
+      fleet.world.run(10_000);
+    }
+  }
+
+  @Test
   void theLastOpenDepotCannotExpireTheFactsOfThoseThatHaveLeft() {
     retain(7 * DAY);
     fleet.scan("P", "d002", 1, "arrive");

@@ -17,13 +17,15 @@ import java.util.stream.Stream;
 public record SiteCloses(long through, List<Integer> endedStreams, boolean reported) {
   public static final SiteCloses UNKNOWN = new SiteCloses(Time.NEVER, List.of(), false);
 
+  /** The {@code through} of a depot that has facts to lose, but has not closed yet. */
+  public static final long ONLY_FACTS = Time.NEVER + 1;
+
   /** How far ahead of the time of day the first depot to close is believed. */
   private static final long FIRST_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /**
    * The fleet's time under a manual clock: how far more than half of the open depots have closed.
-   * So no single depot can move it for the others. Those that are known never to have closed have
-   * no say. One that is left alone is held to the time of day, since nobody can contradict it.
+   * So no single depot can move it for the others. Those that are known to have neither closes nor facts have no say. One that is left alone is held to the time of day, since nobody can contradict it.
    */
   public static long agreedThrough(Fleet fleet, long wallMillis) {
     List<SiteCloses> all =
