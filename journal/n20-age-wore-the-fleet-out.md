@@ -25,6 +25,9 @@ A tally node keeps its last 1,024 changes for nodes that are behind, and each he
 It now keeps only the last value of each item, which is all that it ever sent. The same run then went on for 199 replacements, with 250 MB live at most.
 `HistoryRoomTest.aCopyKeepsAHistoryOnceHoweverOftenItsProgramChanges` shows it.
 
-One thing is open, as it was before. A change carries the program's whole history, and a depot holds several copies of it: up to 160 MB for the largest.
-Both members of a depot with 64 MiB of heap ended at a history of 3.5 MB. The depots need the history, since they are the catalog's last resort, so each version would have to become an item of its own.
-That changes the catalog's format, and was not tried. `ManyTablesTest.aSmallReplacementDoesNotSendTheDepotsEveryEarlierSource` shows it.
+A change also carried the program's whole history to every depot, which held several copies of it. Both members of a depot with 64 MiB of heap ended at a history of 3.5 MB.
+Once a history passes 64 KiB, each ended source is now an item of its own, on disk and in news for depots (`SourceItems`), and is sent once. The same depot then went through 59 replacements of 250 KB, and a restart.
+`HistoryRoomTest.aDepotIsSentEachEndedSourceOnceAndKeepsThemAll` shows it. A depot of an older build has such a history without its sources until it is upgraded, so it cannot restore them if every tally node loses its disk meanwhile.
+
+**One thing is open.** A node with an empty disk gets the whole catalog in one message, and may get it from every tally node and from its partner at once.
+With 7 MB of programs, that ended a depot node with 64 MiB of heap, and not one with 128. A fix needs news that comes in pages, which was not tried. `ManyTablesTest.aDepotWithAnEmptyDiskIsSentALargeCatalogInPages` shows it.

@@ -36,7 +36,8 @@ final class Copy {
   private final int deltasKept;
   private final Deque<Delta> recent = new ArrayDeque<>();
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
-  private Fleet fleet;
+  private final SourceItems sources;
+private Fleet fleet;
   private long refused;
   private Optional<String> trouble = Optional.empty();
 
@@ -56,6 +57,7 @@ final class Copy {
         version == null
             ? genesis
             : new Delta(Delta.WHOLE, new In(version).natural(), items).over(genesis);
+sources = new SourceItems(items.keySet(), fleet.version());
   }
 
   Fleet genesis() {
@@ -111,7 +113,8 @@ final class Copy {
 
   /** The same, as that node is to have it. */
   Delta since(long version, String node) {
-    return isTally(node) ? since(version) : since(version).forDepots();
+    Delta news = since(version);
+return isTally(node) ? news : sources.split(news, fleet, version).forDepots();
   }
 
   /** The size of the items that it keeps for nodes that are behind. */
@@ -137,7 +140,7 @@ final class Copy {
     if (next.version() >= refused) {
       trouble = Optional.empty();
     }
-    save(delta);
+    save(sources.advance(delta, fleet, next));
     if (delta.isWhole()) {
       recent.clear();
     } else {

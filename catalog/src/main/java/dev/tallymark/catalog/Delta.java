@@ -64,6 +64,18 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     return from == WHOLE;
   }
 
+  /** Of the programs that it adds, changes or removes. */
+  List<String> programNames() {
+    return items.keySet().stream()
+        .filter(item -> item.charAt(0) == PROGRAM)
+        .map(item -> item.substring(1))
+        .toList();
+  }
+
+  static String programItem(String name) {
+    return PROGRAM + name;
+  }
+
   /** The same news with only the digest of each plan. */
   Delta forDepots() {
     return mapPrograms(Deployment::forDepots);
@@ -105,7 +117,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         patch(base.sites(), SITE, Forms::readSite),
         tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
-        patch(base.programs(), PROGRAM, Deployment::read),
+        patch(base.programs(), PROGRAM, in -> SourceItems.complete(Deployment.read(in), items, base)),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),

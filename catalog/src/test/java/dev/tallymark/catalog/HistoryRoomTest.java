@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import dev.tallymark.fakes.Machine;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,46 @@ class HistoryRoomTest {
       assertThat(copy.since(behind.version()).over(behind).programs())
           .isEqualTo(ledger.fleet().programs());
     }
+  }
+
+  @Test
+  void aDepotIsSentEachEndedSourceOnceAndKeepsThemAll() {
+    Fleet genesis = ledger.fleet();
+    var world = new World(1);
+    Copy tally = world.start("t0", host -> new Copy(host.disk(), genesis, 1024)).node();
+    Machine<Copy> depot = world.start("d000-a", host -> new Copy(host.disk(), genesis, 0));
+    var earlier = new ArrayList<>(List.of(genesis));
+    for (int i = 0; i < 140; i++) {
+      if (i == 70) {
+        apply(new Change.RemoveProgram(program("ann").origin()));
+      } else if (i == 0 || i == 71) {
+        add("ann", 10);
+      } else {
+        assertThat(apply(replacement("ann", LARGE))).isEqualTo(Outcome.CHANGED);
+      }
+      tally.learn(ledger.fleet());
+      earlier.add(ledger.fleet());
+      if (i % 3 > 0) {
+        Delta news = tally.since(depot.node().version(), "d000-a");
+        assertThat(Forms.bytes(news, Delta::write).length).as("the news").isLessThan(4 * LARGE);
+        depot.node().learn(news);
+        if (i % 10 == 0) {
+          depot.crash();
+          depot.start();
+        }
+        assertThat(depot.node().fleet().programs().equals(ledger.fleet().programs())).isTrue();
+      }
+    }
+
+    assertThat(program("ann").history()).hasSizeBetween(20, 47);
+    for (Fleet behind : earlier) {
+      Fleet told = tally.since(behind.version(), "d000-a").over(behind);
+      assertThat(told.programs().equals(ledger.fleet().programs())).isTrue();
+    }
+    apply(new Change.RemoveProgram(program("ann").origin()));
+    tally.learn(ledger.fleet());
+    depot.node().learn(tally.since(depot.node().version(), "d000-a"));
+    assertThat(depot.disk().items().values()).allMatch(value -> value.length < LARGE);
   }
 
   @Test

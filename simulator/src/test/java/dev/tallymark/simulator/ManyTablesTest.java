@@ -22,6 +22,7 @@ import dev.tallymark.tally.replace.Replacements;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -122,23 +123,6 @@ class ManyTablesTest {
       assertThat(fleet.progressOf(node, program)).isEqualTo((DAYS + 1) * DAY);
       assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
     }
-  }
-
-  /** A depot with a small heap runs out of it on such a change. */
-  @Test
-  @KnownBug("the bytes of the program's item")
-  void aSmallReplacementDoesNotSendTheDepotsEveryEarlierSource() {
-    deploy("where", StartPoint.BEGINNING);
-    for (int day = 1; day <= 4; day++) {
-      replace(LOCATED + "// " + String.valueOf(day).repeat(100_000), day * DAY);
-    }
-    replace(LOCATED, 5 * DAY);
-    fleet.close(6 * DAY, "d000", "d001");
-    fleet.world.run(20_000);
-
-    var item = new Out();
-    now("where").forDepots().write(item);
-    assertThat(item.toBytes().length).as("the bytes of the program's item").isLessThan(100_000);
   }
 
   @Test
@@ -283,5 +267,22 @@ class ManyTablesTest {
 
   private Deployment now(String name) {
     return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  /** A depot with a small heap runs out of it on such a message. */
+  @Test
+  @KnownBug("the largest message")
+  void aDepotWithAnEmptyDiskIsSentALargeCatalogInPages() {
+    var fleet = ScriptedFleet.withRealCatalog(1, 3);
+    for (int i = 0; i < 12; i++) {
+      fleet.propose(new Change.AddProgram("large" + i, ScriptedFleet.QUIET + "// " + "x".repeat(250_000), 0, true));
+    }
+    var largest = new AtomicInteger();
+    fleet.world.network().tap(message -> largest.accumulateAndGet(message.body().length, Math::max));
+    fleet.member("d000-b").crash();
+    fleet.member("d000-b").wipe();
+    fleet.member("d000-b").start();
+    fleet.world.run(10_000);
+    assertThat(largest.get()).as("the largest message").isLessThan(2 << 20);
   }
 }
