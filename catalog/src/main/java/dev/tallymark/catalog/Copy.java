@@ -37,7 +37,7 @@ final class Copy {
   private final Deque<Delta> recent = new ArrayDeque<>();
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
   private final SourceItems sources;
-private Fleet fleet;
+  private Fleet fleet;
   private long refused;
   private Optional<String> trouble = Optional.empty();
 
@@ -57,7 +57,7 @@ private Fleet fleet;
         version == null
             ? genesis
             : new Delta(Delta.WHOLE, new In(version).natural(), items).over(genesis);
-sources = new SourceItems(items.keySet(), fleet.version());
+    sources = new SourceItems(items.keySet(), fleet.version());
   }
 
   Fleet genesis() {
@@ -114,7 +114,7 @@ sources = new SourceItems(items.keySet(), fleet.version());
   /** The same, as that node is to have it. */
   Delta since(long version, String node) {
     Delta news = since(version);
-return isTally(node) ? news : sources.split(news, fleet, version).forDepots();
+    return isTally(node) ? news : sources.split(news, fleet, version).forDepots();
   }
 
   /** The size of the items that it keeps for nodes that are behind. */

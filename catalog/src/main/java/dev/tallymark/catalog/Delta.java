@@ -117,7 +117,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         patch(base.sites(), SITE, Forms::readSite),
         tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
-        patch(base.programs(), PROGRAM, in -> SourceItems.complete(Deployment.read(in), items, base)),
+        patch(
+            base.programs(), PROGRAM, in -> SourceItems.complete(Deployment.read(in), items, base)),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),

@@ -7,8 +7,6 @@ import dev.tallymark.node.fleet.EndedSources;
 import dev.tallymark.node.fleet.Fleet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -32,7 +30,10 @@ final class SourceItems {
 
   /** The program with its sources, from these items or else from the fleet that they change. */
   static Deployment complete(Deployment program, Map<String, byte[]> items, Fleet base) {
-    Map<Integer, String> held = base.programs().get(program.name()) instanceof Deployment old ? EndedSources.allOf(old) : Map.of();
+    Map<Integer, String> held =
+        base.programs().get(program.name()) instanceof Deployment old
+            ? EndedSources.allOf(old)
+            : Map.of();
     return EndedSources.putBack(
         program,
         number ->
@@ -49,7 +50,8 @@ final class SourceItems {
     }
     for (String name : delta.programNames()) {
       // One that was removed and added again may have lacked an equal source in between.
-Map<Integer, String> had = originOf(before, name) == originOf(after, name) ? sourcesOf(before, name) : Map.of();
+      Map<Integer, String> had =
+          originOf(before, name) == originOf(after, name) ? sourcesOf(before, name) : Map.of();
       SortedMap<String, Long> held = heldSince.subMap(prefix(name), prefix(name) + "~");
       var kept = new TreeMap<String, Long>();
       sourcesOf(after, name)
@@ -99,7 +101,9 @@ Map<Integer, String> had = originOf(before, name) == originOf(after, name) ? sou
   }
 
   private static long originOf(Fleet fleet, String name) {
-    return fleet.programs().get(name) instanceof Deployment program ? program.origin() : Deployment.NO_ID;
+    return fleet.programs().get(name) instanceof Deployment program
+        ? program.origin()
+        : Deployment.NO_ID;
   }
 
   private static String item(String program, int number) {

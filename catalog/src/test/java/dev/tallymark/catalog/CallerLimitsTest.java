@@ -1,12 +1,9 @@
 package dev.tallymark.catalog;
-import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.analyzer.share.Outline;
-import dev.tallymark.seal.Out;
-import dev.tallymark.seal.In;
 
 import static dev.tallymark.catalog.Cluster.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Schema;
@@ -17,8 +14,11 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.tallymark.catalog;
-import dev.tallymark.fakes.Machine;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;

@@ -13,7 +13,6 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.StaticTable;
-import dev.tallymark.seal.Out;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
@@ -22,10 +21,10 @@ import dev.tallymark.tally.replace.Replacements;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -275,10 +274,15 @@ class ManyTablesTest {
   void aDepotWithAnEmptyDiskIsSentALargeCatalogInPages() {
     var fleet = ScriptedFleet.withRealCatalog(1, 3);
     for (int i = 0; i < 12; i++) {
-      fleet.propose(new Change.AddProgram("large" + i, ScriptedFleet.QUIET + "// " + "x".repeat(250_000), 0, true));
+      fleet.propose(
+          new Change.AddProgram(
+              "large" + i, ScriptedFleet.QUIET + "// " + "x".repeat(250_000), 0, true));
     }
     var largest = new AtomicInteger();
-    fleet.world.network().tap(message -> largest.accumulateAndGet(message.body().length, Math::max));
+    fleet
+        .world
+        .network()
+        .tap(message -> largest.accumulateAndGet(message.body().length, Math::max));
     fleet.member("d000-b").crash();
     fleet.member("d000-b").wipe();
     fleet.member("d000-b").start();

@@ -25,7 +25,9 @@ public record SiteCloses(long through, List<Integer> endedStreams, boolean repor
 
   /**
    * The fleet's time under a manual clock: how far more than half of the open depots have closed.
-   * So no single depot can move it for the others. Those that are known to have neither closes nor facts have no say. One that is left alone is held to the time of day, since nobody can contradict it.
+   * So no single depot can move it for the others. Those that are known to have neither closes nor
+   * facts have no say. One that is left alone is held to the time of day, since nobody can
+   * contradict it.
    */
   public static long agreedThrough(Fleet fleet, long wallMillis) {
     List<SiteCloses> all =

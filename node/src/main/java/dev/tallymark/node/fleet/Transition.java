@@ -40,7 +40,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
         change instanceof Change.ByCaller asked
             ? ProgramQuota.allows(asked.caller(), fleet, next.fleet)
             : ProgramQuota.allowsTheFleetItself(fleet, next.fleet);
-    return allowed && !ExtractIds.collide(fleet, next.fleet) ? changed(EndedVersions.makeRoom(next.fleet)) : unchanged(fleet, false);
+    return allowed && !ExtractIds.collide(fleet, next.fleet)
+        ? changed(EndedVersions.makeRoom(next.fleet))
+        : unchanged(fleet, false);
   }
 
   /** As older builds had it: versions that had ended counted against their author's quota. */
