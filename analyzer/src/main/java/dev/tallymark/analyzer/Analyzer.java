@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
@@ -25,8 +26,10 @@ public final class Analyzer {
   private final Set<String> beneathPoints;
   private final List<Analysis.Verdict> verdicts = new ArrayList<>();
 
-  private Analyzer(Program program) {
-    this.program = program;
+  private Analyzer(Program written) {
+    // Needs must be derived from the very rules that are planned, or a point could be taken for
+    // decided while its candidates still wait.
+    program = UnifyEqualVariables.apply(written);
     needs = Needs.of(program);
     points =
         program.rules().stream().flatMap(rule -> Literals.points(rule.body()).stream()).toList();
@@ -40,9 +43,9 @@ public final class Analyzer {
     if (result.value().isPresent()) {
       return result;
     }
-    Program rewritten = EarliestByNegation.rewrite(program, asWritten.verdicts);
+    Program rewritten = EarliestByNegation.rewrite(asWritten.program, asWritten.verdicts);
     Result<Analysis> retried =
-        rewritten.equals(program) ? result : new Analyzer(rewritten).run(true);
+        rewritten.equals(asWritten.program) ? result : new Analyzer(rewritten).run(true);
     return retried.value().isPresent() ? retried : result;
   }
 

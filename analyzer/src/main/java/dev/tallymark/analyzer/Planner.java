@@ -31,7 +31,6 @@ import dev.tallymark.analyzer.rewrite.SplitMeans;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.rewrite.StreamThresholds;
 import dev.tallymark.analyzer.rewrite.UnfoldNegations;
-import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -64,7 +63,6 @@ public final class Planner {
     List<Clause> clauses =
         program.rules().stream()
             .map(rule -> new Clause(rule, rule, analysis.strata().order(rule)))
-            .map(UnifyEqualVariables::apply)
             .map(clause -> CompareWithMatchedValue.apply(clause, names))
             .toList();
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);

@@ -51,15 +51,31 @@ public final class Order {
     return List.copyOf(kept);
   }
 
-  /** The upper bounds that hold when either all of {@code a} or all of {@code b} do. */
+  /** The upper bounds that hold, and have a value, when all of {@code a} or all of {@code b} do. */
   public static List<Linear> either(List<Linear> a, List<Linear> b) {
     var common = new ArrayList<Linear>();
     for (Linear one : a) {
       for (Linear other : b) {
-        higher(one, other).or(() -> higherLine(one, other)).ifPresent(common::add);
+        higher(one, other)
+            .or(() -> higherLine(one, other))
+            .map(
+                bound ->
+                    PartialCalls.haveValuesWith(List.of(bound), a)
+                            && PartialCalls.haveValuesWith(List.of(bound), b)
+                        ? bound
+                        : max(PartialCalls.total(one), PartialCalls.total(other)))
+            .ifPresent(common::add);
       }
     }
     return least(common);
+  }
+
+  /** Those of {@code bounds} that hold, and have a value, wherever all of {@code others} do. */
+  public static List<Linear> impliedBy(List<Linear> bounds, List<Linear> others) {
+    return bounds.stream()
+        .filter(bound -> leastAtMost(others, List.of(bound)))
+        .filter(bound -> PartialCalls.haveValuesWith(List.of(bound), others))
+        .toList();
   }
 
   /** The greater of the two, as a {@code max} if neither always is. */

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.bound;
 
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Term;
 import java.util.HashSet;
@@ -24,6 +25,17 @@ public final class PartialCalls {
     return calls.isEmpty() || in(others).containsAll(calls);
   }
 
+  /** A time that always has a value, and is the same as this one wherever that has one. */
+  static Linear total(Linear time) {
+    if (!areIn(time)) {
+      return time;
+    }
+    Term term = time.toTerm();
+    return term instanceof Term.Call call && call.functor() == Functor.MAX
+        ? call.arguments().stream().map(a -> total(Linear.of(a))).reduce(Order::max).orElseThrow()
+        : Linear.of(Linear.call(Functor.WAIT_TIME, term));
+  }
+
   private static Set<Term> in(List<Linear> times) {
     var calls = new HashSet<Term>();
     times.forEach(time -> collect(time, calls));
@@ -44,8 +56,17 @@ public final class PartialCalls {
       if (!alwaysHasValue(call)) {
         calls.add(call);
       }
-      call.arguments().forEach(argument -> collect(argument, calls));
+      evaluatedWith(call).forEach(argument -> collect(argument, calls));
     }
+  }
+
+  /** The arguments that must have values for the call to have one. */
+  private static List<Term> evaluatedWith(Term.Call call) {
+    return switch (call.functor()) {
+      case IF -> call.arguments().subList(0, 1);
+      case WAIT_TIME -> List.of();
+      default -> call.arguments();
+    };
   }
 
   private static boolean alwaysHasValue(Term.Call call) {

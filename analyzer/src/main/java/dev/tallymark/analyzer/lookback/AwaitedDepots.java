@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
@@ -17,7 +18,7 @@ import java.util.Set;
 
 /**
  * Shows that a wait names some depot. One for the depots of a table may name none, as for a route
- * with no stops, and then it neither delays an answer nor shows in its stamp.
+ * with no stops. So may one whose name is computed. Then it neither delays an answer nor shows in its stamp.
  */
 final class AwaitedDepots {
   private static final int MAX_STEPS = 1_000;
@@ -33,9 +34,12 @@ final class AwaitedDepots {
 
   /** What must have a binding for the wait to name a depot. It is empty if the wait always does. */
   static List<Literal> bodyOf(Wait wait) {
-    return wait instanceof Wait.Close close && close.owners() instanceof Wait.Group group
-        ? group.body()
-        : List.of();
+    return switch (wait) {
+      case Wait.Close(_, Wait.Group group, _) -> group.body();
+      case Wait.Close(_, Wait.One(Term.Call name), _) ->
+          List.of(Literals.equal(new Variable("awaited depot", name.type()), name));
+      default -> List.of();
+    };
   }
 
   /**

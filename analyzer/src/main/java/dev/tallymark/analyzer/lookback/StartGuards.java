@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.bound.PartialCalls;
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
@@ -233,7 +235,9 @@ public final class StartGuards {
         timeless.add(new Literal.Atom(relation + TIMELESS, arguments, span));
       } else if (literal instanceof Literal.Point point
           && waits.get(point) instanceof List<Wait> need) {
-        if (need.stream().anyMatch(wait -> AwaitedDepots.exist(wait, point.outer(), body, needs))) {
+        if (need.stream()
+            .filter(wait -> wait.through().stream().map(Linear::of).noneMatch(PartialCalls::areIn))
+            .anyMatch(wait -> AwaitedDepots.exist(wait, point.outer(), body, needs))) {
           return Optional.empty();
         }
         timeless.add(point);

@@ -62,7 +62,7 @@ final class Demands {
     List<List<Linear>> shared =
         ofStream(demand).stream()
             .filter(held -> held.owner().equals(owner))
-            .map(held -> stable(held.through(), demand.through()))
+            .map(held -> Order.impliedBy(held.through(), demand.through()))
             .toList();
     List<Linear> through =
         shared.stream()
@@ -74,9 +74,5 @@ final class Demands {
 
   private List<Demand> ofStream(Demand demand) {
     return demands.stream().filter(held -> held.stream().equals(demand.stream())).toList();
-  }
-
-  private static List<Linear> stable(List<Linear> old, List<Linear> next) {
-    return old.stream().filter(bound -> Order.leastAtMost(next, List.of(bound))).toList();
   }
 }

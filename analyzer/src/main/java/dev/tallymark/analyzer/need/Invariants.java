@@ -49,10 +49,7 @@ record Invariants(Map<Linear, List<Linear>> above, List<Literal> conditions) {
 
   /** The same, but it only ever drops statements, so that repeating it comes to an end. */
   Invariants widen(Invariants other, Set<Variable> columns) {
-    return combine(
-        other,
-        columns,
-        (own, others) -> own.stream().filter(b -> Order.leastAtMost(others, List.of(b))).toList());
+    return combine(other, columns, Order::impliedBy);
   }
 
   private Invariants combine(

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.language.core.Program;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Rule;
@@ -20,6 +21,15 @@ public final class UnifyEqualVariables {
 
   /** A body without one of its equations, and the substitution that makes up for it. */
   private record Unifier(List<Literal> rest, Substitution substitution) {}
+
+  public static Program apply(Program program) {
+    List<Rule> rules =
+        program.rules().stream()
+            .map(rule -> apply(new Clause(rule, rule, Optional.empty())).rule())
+            .toList();
+    return new Program(
+        program.schema(), program.relations(), rules, program.outputs(), program.directives());
+  }
 
   public static Clause apply(Clause clause) {
     Rule rule = clause.rule();

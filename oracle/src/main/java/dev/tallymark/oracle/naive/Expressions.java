@@ -214,7 +214,7 @@ final class Expressions {
 
   private static @Nullable Object apply(Functor functor, List<Object> arguments) {
     Object first = arguments.getFirst();
-    return switch (functor) {
+    return switch (functor == Functor.ADD && first instanceof String ? Functor.CAT : functor) {
       case MIN, MAX ->
           arguments.stream().anyMatch(Expressions::isNaN)
               ? (Object) Double.NaN
