@@ -39,7 +39,7 @@ public final class Compiler {
           + " does not see. Put its source as a replacement, under the newest schema";
 
   /** Any number above one shows the keys, and none changes what an answer waits for. */
-  private static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
+  public static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
 
   public record Explained(Plan plan, LookBack lookBack, Explanation explanation) {}
 

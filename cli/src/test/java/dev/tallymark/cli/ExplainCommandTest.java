@@ -71,6 +71,18 @@ class ExplainCommandTest {
   }
 
   @Test
+  void aProgramThatIsTooLargeForAFleetToStartIsRefused(@TempDir Path folder) throws IOException {
+    var text = new StringBuilder();
+    for (int i = 0; i <= 500; i++) {
+      text.append(
+          ".decl o#(t: time) .output o# o#(t + #) :- scan{at: t}.\n".replace("#", "" + i));
+    }
+    Run run = explain(Files.writeString(folder.resolve("p.dl"), text));
+    assertThat(run.exit()).isOne();
+    assertThat(run.err()).contains("error[too-large]", "more than 500 relations");
+  }
+
+  @Test
   void aProgramThatReadsFilesIsExplainedForOneProcess(@TempDir Path folder) throws IOException {
     String text =
         ".decl e(x: number)\n.input e\n.decl o(x: number)\n.output o\no(x) :- e(x), !e(x + 1).";

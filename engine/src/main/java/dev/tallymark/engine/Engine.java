@@ -174,4 +174,7 @@ public interface Engine {
 
   /** How often a functor had no value, as in division by zero. */
   long undefinedResults();
+
+  /** Adds those that arose in front of the engine, so that they are saved with it. */
+  void countUndefined(long results);
 }

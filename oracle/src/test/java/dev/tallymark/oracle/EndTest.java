@@ -61,6 +61,20 @@ class EndTest {
     assertThat(exact.get()).as("exact, with answers on both sides").isGreaterThan(5);
   }
 
+  @Test
+  void aWaitForADepotWhoseNameHasNoValue() {
+    String program =
+        """
+        .decl out(p: symbol, t: time, n: number) .output out
+        out(p, t, n) :- scan{parcel: p, at: t, weight: n},
+                        !{ move{depot: cat("d00", to_string(2 / n)), at: u}, t < u, u <= t + 4 }.
+        """;
+    for (long seed = 0; seed < 60; seed++) {
+      check(RandomCases.around(program, seed), seed);
+    }
+    assertThat(failures).isEmpty();
+  }
+
   private void run(int usually, LongFunction<Case> cases) {
     try (var pool = new ForkJoinPool(Math.min(4, Runtime.getRuntime().availableProcessors()))) {
       pool.submit(() -> Campaign.seeds(usually).parallel().forEach(s -> check(cases.apply(s), s)))

@@ -76,6 +76,36 @@ class StartTest {
     assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 10);
   }
 
+  @Test
+  void aRowOfConstantsWhoseWindowHasNoEnd() {
+    String program =
+        """
+        .decl seen(p: symbol, t: time)
+        seen(p, 2) :- quota(p, _).
+        seen(p, t) :- move{parcel: p, at: t}.
+        .decl out(p: symbol) .output out
+        out(p) :- seen(p, t), quota(p, n), !{ move{at: u}, u < t + 4 / n }.
+        """;
+    for (long seed = 0; seed < 40; seed++) {
+      check(RandomCases.around(program, seed).withHistory(List.of()), seed);
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aFactAfterTheStartWhoseWindowHasNoEnd() {
+    String program =
+        """
+        .decl out(p: symbol) .output out
+        out(p) :- scan{parcel: p, at: t, weight: n},
+                  !{ move{parcel: p, at: u}, t < u, u <= max(t + 1, t + 4 / n) }.
+        """;
+    for (long seed = 0; seed < 40; seed++) {
+      check(RandomCases.around(program, seed), seed);
+    }
+    assertThat(failures).isEmpty();
+  }
+
   private int run(int usually, LongFunction<Case> cases) {
     try (var pool = new ForkJoinPool(Math.min(4, Runtime.getRuntime().availableProcessors()))) {
       pool.submit(() -> Campaign.seeds(usually).parallel().forEach(s -> check(cases.apply(s), s)))

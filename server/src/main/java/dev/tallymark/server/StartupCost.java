@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -36,14 +37,27 @@ public final class StartupCost {
 
   private static final long FREE_STATIC_ROWS = 2_000_000;
 
-  private final Genesis genesis;
+  private final Schema schema;
+  private final Map<String, List<byte[]>> statics;
   private final Source source;
   private final CompileBudget budget;
 
   public StartupCost(Genesis genesis, Source source, CompileBudget budget) {
-    this.genesis = genesis;
+    this(genesis.schema(), genesis.statics(), source, budget);
+  }
+
+  private StartupCost(
+      Schema schema, Map<String, List<byte[]>> statics, Source source, CompileBudget budget) {
+    this.schema = schema;
+    this.statics = statics;
     this.source = source;
     this.budget = budget;
+  }
+
+  /** Refuses what every fleet with the plan's schema would, whatever rows its tables have. */
+  public static Result<Plan> checkWithoutTables(Source source, Plan plan, Outline outline) {
+    return new StartupCost(plan.schema(), Map.of(), source, new CompileBudget(STEPS, () -> {}))
+        .check(plan, outline);
   }
 
   /** For a plan that is laid out for a fleet. */
@@ -54,8 +68,8 @@ public final class StartupCost {
           "make several programs of it");
     }
     var stages = new ArrayList<>(plan.stages().subList(1, plan.stages().size()));
-    outline.extracts().forEach(extract -> stages.add(extract.form().stage(genesis.schema())));
-    outline.remainder().ifPresent(left -> stages.add(left.form().stage(genesis.schema())));
+    outline.extracts().forEach(extract -> stages.add(extract.form().stage(schema)));
+    outline.remainder().ifPresent(left -> stages.add(left.form().stage(schema)));
     return check(plan, stages);
   }
 
@@ -65,7 +79,7 @@ public final class StartupCost {
   }
 
   private Result<Plan> check(Plan plan, List<Stage> stages) {
-    long allRows = genesis.statics().values().stream().mapToLong(List::size).sum();
+    long allRows = statics.values().stream().mapToLong(List::size).sum();
     if (stages.stream().mapToLong(this::staticRowsRead).sum()
         > FREE_STATIC_ROWS + MAX_STATIC_PASSES * allRows) {
       return refused(
@@ -82,7 +96,7 @@ public final class StartupCost {
 
   private long staticRowsRead(Stage stage) {
     return atoms(stage).stream()
-        .mapToLong(atom -> genesis.statics().getOrDefault(atom.relation(), List.of()).size())
+        .mapToLong(atom -> statics.getOrDefault(atom.relation(), List.of()).size())
         .sum();
   }
 
@@ -95,7 +109,7 @@ public final class StartupCost {
       CompileBudget.spend(rules.getOrDefault(atom.relation(), 0L) * atom.arguments().size());
     }
     var _ =
-        new StandaloneStage(new Engine.Setup(genesis.schema(), stage, Map.of(), 0), (_, _) -> {});
+        new StandaloneStage(new Engine.Setup(schema, stage, Map.of(), 0), (_, _) -> {});
   }
 
   private static List<Step> steps(Stage stage) {

@@ -132,7 +132,6 @@ class LesserPromisesTest {
 
   /** K37. */
   @Test
-  @KnownBug("outlives restarts")
   void theCountOfUndefinedResultsOutlivesRestartsOfTheDepotAndTheTwins() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment program =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
@@ -115,6 +116,7 @@ class SchemaGrowthTest {
     assertThat(CompiledProgram.compile(own, informed, StartPoint.at(HOUR)))
         .as("another plan")
         .isPresent();
+    assertThat(Planned.of(own, informed).plan().schema().revision()).as("its own plan").isZero();
   }
 
   @Test

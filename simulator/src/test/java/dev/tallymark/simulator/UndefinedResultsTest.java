@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
@@ -55,6 +56,29 @@ class UndefinedResultsTest {
     fleet.scan("p", "d001", 5, "arrive");
     fleet.close(2 * HOUR, "d000", "d001");
     assertThat(undefined(program)).isPositive();
+
+    restartEveryNode();
+    assertThat(undefined(program)).as("after restarts").isPositive();
+  }
+
+  @Test
+  void whatIsSkippedInFrontOfAnEngineIsSavedWithIt() {
+    Deployment program =
+        fleet.deploy(
+            "partial",
+            OUT
+                + """
+                .decl seen(p: symbol, t: time, w: time)
+                seen(p, t, w) :- scan{parcel: p, at: t}, w = bucket(t, 1h).
+                out(w) :- seen(p, t, w), 12 / (t - 1) > 0, count : { seen(p, _, w) } >= 2.""");
+    fleet.scan("p", "d000", 1, "arrive");
+    fleet.scan("p", "d001", 3, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    long counted = undefined(program);
+    assertThat(counted).isPositive();
+
+    restartEveryNode();
+    assertThat(undefined(program)).isGreaterThanOrEqualTo(counted);
   }
 
   @Test
@@ -79,6 +103,14 @@ class UndefinedResultsTest {
     ScriptedFleet.site("d000").forEach(member -> fleet.member(member).start());
     fleet.scan("p", "d000", 3, "arrive");
     assertThat(undefined(program)).isOne();
+  }
+
+  private void restartEveryNode() {
+    fleet.world.run(60_000);
+    var machines = List.copyOf(fleet.world.machines());
+    machines.forEach(machine -> machine.crash());
+    machines.forEach(machine -> machine.start());
+    fleet.world.run(60_000);
   }
 
   private long undefined(Deployment program) {

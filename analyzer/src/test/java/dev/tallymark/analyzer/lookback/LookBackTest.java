@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.Plans;
@@ -72,11 +73,41 @@ class LookBackTest {
         .isEqualTo(PlanText.of(Plans.example(example, Plans.SHARDED)));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"route_in_trouble", "reached"})
-  void anExampleWhoseRowsDoNotFixTheirStampsHasTheStartInItsRules(String example) {
-    assertThat(PlanText.of(compile(Analyzed.example(example).text()).plan()))
-        .contains(Long.toString(START));
+  /** The rows of these two do not fix their stamps, so they need the start, and get no more. */
+  @Test
+  void aThresholdGetsOnlyTheGuardsOfItsStart() {
+    assertThat(rulesOf("route_in_trouble"))
+        .containsExactly(
+            "late(p, r, w) :- scan(p, _#1, t, r, _#2, x, _#3), t > x, w = bucket(t, 1h).",
+            "route_in_trouble(r, w) :- late/later(_#1, r, w),"
+                + " count#3 = count : { late(_#2, r, w) }, count#3 >= 20.",
+            "route_in_trouble(r, w) :- late(_#1, r, w), count#3 = count : { late(_#2, r, w) },"
+                + " count#3 >= 20, late/later(start guard 0, r, w).",
+            "late/later(p, r, w) :- scan(p, _#1, t, r, _#2, x, _#3), t > x, w = bucket(t, 1h),"
+                + " t > START.");
+  }
+
+  @Test
+  void aClosureGetsOnlyTheGuardsOfItsStart() {
+    assertThat(rulesOf("reached"))
+        .containsExactly(
+            "reached/step(p, a, b) :- dispatch(p, a, b, _#1).",
+            "reached/whole(p, a, c) :- reached/step(p, a, c).",
+            "reached/whole(p, a, c) :- reached/whole(p, a, b), reached/step(p, b, c).",
+            "reached(p, a, c) :- reached/step/later(p, a, c).",
+            "reached(p, a, c) :- reached(p, a, b), reached/step(p, b, c).",
+            "reached(p, a, c) :- reached/whole(p, a, b), reached/step/later(p, b, c).",
+            "reached/step/later(p, a, b) :- dispatch(p, a, b, _#1), _#1 > START.");
+  }
+
+  /** The guards must not add a stage either. */
+  private static List<String> rulesOf(String example) {
+    Compiler.Compiled compiled = compile(Analyzed.example(example).text());
+    assertThat(compiled.plan().stages())
+        .hasSameSizeAs(Plans.example(example, Plans.SHARDED).stages());
+    return compiled.analysis().program().rules().stream()
+        .map(rule -> Printer.print(rule).replace(Long.toString(START), "START"))
+        .toList();
   }
 
   /** The bound on `u` holds only because `u - t` cannot overflow. */

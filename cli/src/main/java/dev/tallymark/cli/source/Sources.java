@@ -1,5 +1,10 @@
 package dev.tallymark.cli.source;
 
+import dev.tallymark.server.StartupCost;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.Language;
+import java.util.List;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
@@ -29,9 +34,25 @@ public final class Sources {
 
   /** A program that reads files is for {@code eval}, so it is explained as that would run it. */
   public static Result<Explanation> explain(Schema schema, Source source) {
-    Result<Explanation> onFleet = Compiler.explain(schema, source);
+    Result<Explanation> onFleet = explainForAFleet(schema, source);
     return onFleet.diagnostics().stream().anyMatch(d -> d.code().equals("input-in-fleet"))
         ? Compiler.explain(schema, source, new Layout.OneProcess())
         : onFleet;
+  }
+
+  /** Refuses also a plan that is too large for a fleet to store or to start. */
+  public static Result<Explanation> explainForAFleet(Schema schema, Source source) {
+    return new CompileBudget()
+        .limit(
+            source,
+            () ->
+                Compiler.compileAndExplain(Language.check(schema, source), Compiler.SEVERAL_SHARDS)
+                    .then(both -> ifItCanStart(source, both)));
+  }
+
+  private static Result<Explanation> ifItCanStart(Source source, Compiler.Explained both) {
+    return CompiledProgram.of(source, both.plan(), both.lookBack())
+        .then(compiled -> StartupCost.checkWithoutTables(source, both.plan(), compiled.outline()))
+        .then(_ -> Result.of(both.explanation(), List.of()));
   }
 }

@@ -145,7 +145,7 @@ public final class TestCommand implements Callable<Integer> {
         Language.schema(read(declared))
             .then(
                 known ->
-                    Compiler.explain(known, source)
+                    Sources.explainForAFleet(known, source)
                         .then(
                             _ ->
                                 Result.of(

@@ -141,6 +141,9 @@ public final class ArrangedEngine implements Engine {
   private long work;
   private long moves;
 
+  /** So many of the inputs' undefined results are in the engine's count too. */
+  private long undefinedPassedOn;
+
   /** The engine has been made or restored from the wiring's setup. */
   public ArrangedEngine(
       Wiring wiring, Engine engine, RowBatch batch, LongSupplier wallMillis, Listener listener) {
@@ -419,6 +422,8 @@ public final class ArrangedEngine implements Engine {
   @Override
   public Saving beginSave() {
     Invariant.check(pending == null, "an arranged engine is saved at rest");
+    engine.countUndefined(undefinedInInputs() - undefinedPassedOn);
+    undefinedPassedOn = undefinedInInputs();
     Saving begun = engine.beginSave();
     saving = true;
     return new Saving() {
@@ -507,7 +512,15 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public long undefinedResults() {
-    return engine.undefinedResults()
-        + inputs.stream().mapToLong(ArrangedInput::undefinedResults).sum();
+    return engine.undefinedResults() + undefinedInInputs() - undefinedPassedOn;
+  }
+
+  @Override
+  public void countUndefined(long results) {
+    engine.countUndefined(results);
+  }
+
+  private long undefinedInInputs() {
+    return inputs.stream().mapToLong(ArrangedInput::undefinedResults).sum();
   }
 }

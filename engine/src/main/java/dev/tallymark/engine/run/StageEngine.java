@@ -531,4 +531,9 @@ public final class StageEngine implements Engine {
   public long undefinedResults() {
     return machine.undefined();
   }
+
+  @Override
+  public void countUndefined(long results) {
+    machine.setUndefined(machine.undefined() + results);
+  }
 }

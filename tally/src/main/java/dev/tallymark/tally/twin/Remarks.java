@@ -1,10 +1,11 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.In;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -16,17 +17,31 @@ final class Remarks {
   private final SortedMap<String, DepotClaim> claims = new TreeMap<>();
 
   /** By program and depot, the highest count heard: a depot that restarts counts from 0 again. */
-  private final Map<Long, Map<String, Long>> undefined = new HashMap<>();
+  private final Map<Long, Map<String, Long>> undefined = new TreeMap<>();
 
   private int suspensions;
 
   void claimed(String depot, DepotClaim claim) {
     DepotClaim before = claims.put(depot, claim);
     suspensions += claim.suspended().size() - (before == null ? 0 : before.suspended().size());
-    for (DepotClaim.Undefined one : claim.undefined()) {
-      undefined
-          .computeIfAbsent(one.program(), _ -> new HashMap<>())
-          .merge(depot, one.count(), Math::max);
+    claim.undefined().forEach(one -> countUndefined(one.program(), depot, one.count()));
+  }
+
+  private void countUndefined(long program, String depot, long count) {
+    undefined.computeIfAbsent(program, _ -> new TreeMap<>()).merge(depot, count, Math::max);
+  }
+
+  /** A depot that restarts says all the rest again, but not what it had counted. */
+  void writeUndefined(Out out) {
+    out.natural(undefined.values().stream().mapToLong(Map::size).sum());
+    undefined.forEach(
+        (program, counts) ->
+            counts.forEach((depot, count) -> out.natural(program).text(depot).natural(count)));
+  }
+
+  void restoreUndefined(In in) {
+    for (long left = in.hasMore() ? in.natural() : 0; left > 0; left--) {
+      countUndefined(in.natural(), in.text(), in.natural());
     }
   }
 

@@ -371,6 +371,7 @@ public final class Twin {
     notary.restore(restored.sent());
     fence.restore(FencedState.read(restored.given()));
     established.restore(restored.given());
+    frontier.remarks().restoreUndefined(restored.given());
     if (!restored.leftOut().isEmpty()) {
       // All that they were sent must come again. To the others it is a repeat.
       frontier.rewind(restored.leftOut());
@@ -598,6 +599,7 @@ public final class Twin {
       savings.begin(out.toBytes(), fence.state(), isWhole());
       fence.state().write(out);
       established.write(out);
+      frontier.remarks().writeUndefined(out);
     }
 
     @Override

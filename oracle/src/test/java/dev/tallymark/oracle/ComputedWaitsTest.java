@@ -1,0 +1,56 @@
+package dev.tallymark.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.oracle.random.RandomCases;
+import org.junit.jupiter.api.Test;
+
+/** Programs whose waits were once derived too short. A weight of 0 leaves a quotient undefined. */
+class ComputedWaitsTest {
+  private static final String OUT = ".decl out(p: symbol, t: time) .output out\n";
+
+  @Test
+  void aNegationWaitsAsLongAsTheCandidatesBeneathIt() {
+    judge(
+        """
+        .decl still(p: symbol, t: time, n: number)
+        still(p, t, n) :- scan{parcel: p, at: t, weight: n}, !{ move{at: u}, u = t, t + n <= u }.
+        out(p, t) :- scan{parcel: p, at: t, weight: n}, !still(p, t, n).
+        """);
+  }
+
+  @Test
+  void oneRuleLendsNoUndefinedBoundToTheRowsOfAnother() {
+    judge(
+        """
+        .decl limit(p: symbol, t: time, n: number, x: time)
+        limit(p, t, n, t + 1) :- scan{parcel: p, at: t, weight: n}.
+        limit(p, t, n, max(t + 1, t + 4 / n)) :- scan{parcel: p, at: t, weight: n}.
+        out(p, t) :- scan{parcel: p, at: t, weight: n},
+                     !{ limit(p, t, n, x), move{at: u}, t - 3 < u, u <= x }.
+        """);
+  }
+
+  @Test
+  void aBranchThatIsNotTakenDoesNotShowThatItHasAValue() {
+    judge(
+        """
+        out(p, t) :- scan{parcel: p, at: t, weight: n},
+                     !{ !{ move{at: u}, u <= max(if(n = 0, t, 4 / n), 4 / n) },
+                        move{parcel: p, at: v}, v <= if(n = 0, t, 4 / n) }.
+        """);
+  }
+
+  private static void judge(String rules) {
+    int answers = 0;
+    for (int seed = 0; seed < 40; seed++) {
+      Case subject = RandomCases.around(OUT + rules, seed);
+      Layout layout = seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4);
+      Plan plan = Judge.compile(subject, layout).orElseThrow();
+      answers += Judge.check(subject, plan, layout, seed).size();
+    }
+    assertThat(answers).as("answers over all seeds").isPositive();
+  }
+}
