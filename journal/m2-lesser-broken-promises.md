@@ -17,8 +17,8 @@ All are in `LesserPromisesTest`, except where another class is named. Most entri
 | K35 | `waiting` names a depot too many, misses one or is old; `why` is refused or goes by the wrong version. | Not reached. |
 | K36 | A trial reads the founding tables. | Pinned by `TrialOfLaterTableTest`. |
 | K36 | So does an estimate, and a program is explained by this build's plan. | Not reached. |
-| K37 | The count of undefined results falls to 0 after restarts. | Pinned by `theCountOfUndefinedResultsOutlivesRestartsOfTheDepotAndTheTwins`. |
-| K37 | `explain` accepts what a fleet refuses. | Not reached. For the rows that `eval` wrote alike, see [W17](w17-eval-and-whole-powers-changed-values.md). |
+| K37 | The count of undefined results falls to 0 after restarts. | [Fixed since](k37-a-count-was-forgotten.md). |
+| K37 | `explain` accepts what a fleet refuses. | [Fixed since](k37-a-count-was-forgotten.md). |
 | K38 | A tally node that is cut off says that it can serve. | Pinned by `aTallyNodeThatIsCutOffSaysThatItCannotServe`. A node that never hears of its removal was not tried. |
 
 **Cost.** No product code changed.

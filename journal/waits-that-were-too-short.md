@@ -1,0 +1,17 @@
+# Waits that were too short
+
+We attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md) by reading, and with two new generators. `OddPrograms` computes windows, heads and depots from the facts.
+`NearMisses` makes small edits to the shapes that the planner looks for. Five faults came out. None needs a failure, and each needs an unusual rule.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| False answers from a negation of a relation with `!{ move{at: u}, u = t, t + n <= u }`. Lost ones around a replacement | The planner made `u` and `t` one variable after the analysis, and derived that point's need again. Its candidates then waited longer than the negation above them, and the guards of a start or an end, believed | The analysis begins by making equal variables one |
+| False answers, if one rule of a relation had `t + 1` in a column and another `max(t + 1, t + 4 / n)` | The greater was taken as a bound for all rows, but it has no value for `n = 0`, and so asked for no wait. Waits were merged and widened in the same way | A merged bound must have a value wherever either had one. If need be it counts as the earliest time where it has none (`Order.either`, `Order.impliedBy`) |
+| Early answers beside `if(n = 0, t, 4 / n)` | That a conditional has a value was taken to show that both branches have one | `PartialCalls` looks only at the condition |
+| An ending version lost a row whose negation named the depot `cat("d00", to_string(2 / n))` | With no name nobody is awaited, but the guard of the end went by the wait's time | A computed name is treated like a group, which may be empty |
+| With a `start`, a row that follows from constants alone was lost if its window had no end | Such a wait was taken to give every row a stamp | It no longer is |
+
+**Test.** `ComputedWaitsTest`, one case in `EndTest` and one in `StartTest`, with a mutant for each. `UnusualProgramsTest` runs both generators.
+
+**Cost.** A recursion whose waits keep growing and may have no value can now be refused as `unbounded-need`. `explain` may name a variable by another that it equals.
+A plan that an earlier build stored keeps its waits until the program is replaced or added again.
