@@ -1,10 +1,10 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.need.Strata;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;

@@ -74,8 +74,7 @@ class ExplainCommandTest {
   void aProgramThatIsTooLargeForAFleetToStartIsRefused(@TempDir Path folder) throws IOException {
     var text = new StringBuilder();
     for (int i = 0; i <= 500; i++) {
-      text.append(
-          ".decl o#(t: time) .output o# o#(t + #) :- scan{at: t}.\n".replace("#", "" + i));
+      text.append(".decl o#(t: time) .output o# o#(t + #) :- scan{at: t}.\n".replace("#", "" + i));
     }
     Run run = explain(Files.writeString(folder.resolve("p.dl"), text));
     assertThat(run.exit()).isOne();

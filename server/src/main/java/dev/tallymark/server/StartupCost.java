@@ -1,6 +1,5 @@
 package dev.tallymark.server;
 
-import dev.tallymark.language.core.Schema;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -12,6 +11,7 @@ import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.node.fleet.Genesis;
@@ -108,8 +108,7 @@ public final class StartupCost {
     for (Literal.Atom atom : atoms(stage)) {
       CompileBudget.spend(rules.getOrDefault(atom.relation(), 0L) * atom.arguments().size());
     }
-    var _ =
-        new StandaloneStage(new Engine.Setup(schema, stage, Map.of(), 0), (_, _) -> {});
+    var _ = new StandaloneStage(new Engine.Setup(schema, stage, Map.of(), 0), (_, _) -> {});
   }
 
   private static List<Step> steps(Stage stage) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
@@ -15,6 +14,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.KnownSchema;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tallymark.analyzer.bound;
 
-import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.CalendarPeriods;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import java.util.HashSet;
 import java.util.List;

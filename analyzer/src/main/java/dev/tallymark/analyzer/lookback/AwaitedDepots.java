@@ -18,7 +18,8 @@ import java.util.Set;
 
 /**
  * Shows that a wait names some depot. One for the depots of a table may name none, as for a route
- * with no stops. So may one whose name is computed. Then it neither delays an answer nor shows in its stamp.
+ * with no stops. So may one whose name is computed. Then it neither delays an answer nor shows in
+ * its stamp.
  */
 final class AwaitedDepots {
   private static final int MAX_STEPS = 1_000;

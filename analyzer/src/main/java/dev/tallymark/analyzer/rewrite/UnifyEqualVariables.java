@@ -1,8 +1,8 @@
 package dev.tallymark.analyzer.rewrite;
 
-import dev.tallymark.language.core.Program;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;

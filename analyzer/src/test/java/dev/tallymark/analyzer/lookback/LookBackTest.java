@@ -2,11 +2,11 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Literal;

@@ -1,18 +1,18 @@
 package dev.tallymark.cli.source;
 
-import dev.tallymark.server.StartupCost;
-import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.language.core.CompileBudget;
-import dev.tallymark.language.Language;
-import java.util.List;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.server.StartupCost;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;

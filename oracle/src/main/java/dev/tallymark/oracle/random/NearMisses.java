@@ -28,7 +28,8 @@ public final class NearMisses {
   private static final Pattern STREAM = Pattern.compile("\\b(scan|move)\\{");
   private static final Pattern RELATION = Pattern.compile("(?<=\\.decl )\\w+");
   private static final Pattern RESULT_INSIDE =
-      Pattern.compile("\\b([a-z]\\d*) = (count|sum|min|max|me|perc)[^{}.]*\\{([^{}]|\\{[^{}]*})*?\\{?[^{}]*\\b\\1\\b");
+      Pattern.compile(
+          "\\b([a-z]\\d*) = (count|sum|min|max|me|perc)[^{}.]*\\{([^{}]|\\{[^{}]*})*?\\{?[^{}]*\\b\\1\\b");
   private static final int MOST_TRIES = 60;
 
   private final Chance chance;
@@ -84,7 +85,8 @@ public final class NearMisses {
       case 3 -> replaced(rule, VARIABLE, _ -> chance.of("_", "_", "2", "\"a\"", "\"d001\""));
       case 4, 5, 6 -> replaced(rule, VARIABLE, this::computed);
       case 7 -> replaced(rule, OPERATOR, _ -> operator());
-      case 8 -> replaced(rule, NUMBER, _ -> chance.of("0", "1", "7", "(-2)", variable(), partial()));
+      case 8 ->
+          replaced(rule, NUMBER, _ -> chance.of("0", "1", "7", "(-2)", variable(), partial()));
       case 9 -> replaced(rule, FOLD, _ -> fold());
       case 10 -> replaced(rule, STREAM, old -> old.equals("scan{") ? "move{" : "scan{");
       case 11 -> atAnEnd(rule, () -> "", true);
@@ -148,7 +150,8 @@ public final class NearMisses {
   private String fold() {
     return chance.percent(20)
         ? "count :"
-        : "%s %s :".formatted(chance.of("sum", "min", "max", "median", "count distinct"), variable());
+        : "%s %s :"
+            .formatted(chance.of("sum", "min", "max", "median", "count distinct"), variable());
   }
 
   private String operator() {

@@ -188,8 +188,7 @@ public final class OddPrograms {
         switch (chance.between(0, 7)) {
           case 0 -> "%s <= %s + 4".formatted(time(own, number, 1), time);
           case 1 -> own + " = " + time(time, number, 2);
-          case 2 ->
-              "%s <= %s + 3, %s <= %s".formatted(own, time, own, time(time, number, 2));
+          case 2 -> "%s <= %s + 3, %s <= %s".formatted(own, time, own, time(time, number, 2));
           default -> own + chance.of(" <= ", " < ") + time(time, number, 2);
         };
     return switch (chance.between(0, 3)) {

@@ -1,10 +1,10 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.seal.Out;
-import dev.tallymark.seal.In;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
