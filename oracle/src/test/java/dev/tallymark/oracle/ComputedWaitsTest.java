@@ -49,7 +49,11 @@ class ComputedWaitsTest {
       Case subject = RandomCases.around(OUT + rules, seed);
       Layout layout = seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4);
       Plan plan = Judge.compile(subject, layout).orElseThrow();
-      answers += Judge.check(subject, plan, layout, seed).size();
+      try {
+        answers += Judge.check(subject, plan, layout, seed).size();
+      } catch (Violation broken) {
+        throw new AssertionError("seed %d, %s: %s".formatted(seed, layout, broken), broken);
+      }
     }
     assertThat(answers).as("answers over all seeds").isPositive();
   }
