@@ -65,9 +65,9 @@ class EndTest {
   void aWaitForADepotWhoseNameHasNoValue() {
     String program =
         """
-        .decl out(p: symbol, t: time, n: number) .output out
-        out(p, t, n) :- scan{parcel: p, at: t, weight: n},
-                        !{ move{depot: cat("d00", to_string(2 / n)), at: u}, t < u, u <= t + 4 }.
+        .decl out(p: symbol) .output out
+        out(p) :- scan{parcel: p, at: t, weight: n},
+                  !{ move{depot: cat("d00", to_string(2 / n)), at: u}, t < u, u <= t + 4 }.
         """;
     for (long seed = 0; seed < 60; seed++) {
       check(RandomCases.around(program, seed), seed);

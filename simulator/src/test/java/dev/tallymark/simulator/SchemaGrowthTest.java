@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.concurrent.CompletableFuture;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
@@ -116,7 +117,11 @@ class SchemaGrowthTest {
     assertThat(CompiledProgram.compile(own, informed, StartPoint.at(HOUR)))
         .as("another plan")
         .isPresent();
-    assertThat(Planned.of(own, informed).plan().schema().revision()).as("its own plan").isZero();
+    // This thread still has the plan that it loaded before the schema grew.
+    Planned loaded =
+        CompletableFuture.supplyAsync(() -> Planned.of(own, informed), Thread.ofVirtual()::start)
+            .join();
+    assertThat(loaded.genesis().schema().revision()).as("its schema").isZero();
   }
 
   @Test
