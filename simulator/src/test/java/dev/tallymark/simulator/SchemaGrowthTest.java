@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import java.util.concurrent.CompletableFuture;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
@@ -20,6 +19,7 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
