@@ -20,3 +20,6 @@ until the operator runs `restore --from-damaged`.
 That is so if both lose their last write or the block with the log's head, and for all stores of an earlier build. `tallymark restore --from-damaged` now leaves the operator's consent in a member's store, under a new key.
 The member takes entries until no node of the site has another, and the result counts as a restored backup, which the tally nodes must confirm. `MendingTest` and `BackupIT` show it.
 Facts at the very end that neither disk can give, and that no tally node had heard of, are then lost. That is why it needs consent.
+
+Eight more mixtures of damage were tried on real processes, with the spare wiped. Seven healed alone. In the eighth, one member had a wrong bit in the footer of its largest table file, and the other in the middle of its own, and the site stayed stopped.
+Without its footer RocksDB reads nothing of a file, so the other's bad block has no second copy. Reading such a file would take a parser of our own for its blocks and their checksums, which was not built. `DamagedDirectoryTest.aWrongBitInATablesFooterCostsNothing` is the known bug.

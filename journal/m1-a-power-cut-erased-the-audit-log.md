@@ -9,3 +9,5 @@
 **Test.** `ApiTest.anActIsDurableInTheAuditLogBeforeItIsAnswered`.
 
 **Cost.** Each audited call waits for a sync. If the log's disk is full, or hangs for 5 s, the call goes ahead, since a token must still be revocable.
+
+**Attempts to break it.** After a power cut or a full disk had torn the last line, the next act was appended to it, and neither could be parsed. It now begins a line of its own (`TornAuditLogTest`).

@@ -20,4 +20,7 @@ The leader still confirmed each change, with news from its own stuck copy.
 Nothing.
 
 ## Attempts to break it
-We read the ways in which a copy can refuse news, and in which a caller can be told of success. We found none that is left, apart from the open part of [D12](d12-lost-changes-forked-the-catalog.md).
+We read the ways in which a copy can refuse news, and in which a caller can be told of success. One was left.
+
+A resumed program has a new id, so it passed the copy's guard, although answers are filed by its origin. A tally node that holds another program under that origin now refuses that news too
+(`StuckCopyTest.aNewIdCuresADepotButNotANodeThatHasAnotherProgramsAnswersUnderThatOrigin`).

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SiteCloses;
 import dev.tallymark.seal.In;
 import java.util.List;
+import java.util.Optional;
 
 /** Starts a node's part of the catalog. See {@code docs/catalog.md}. */
 public final class Catalogs {
@@ -26,7 +27,7 @@ public final class Catalogs {
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
   public static Catalog member(Host host, Genesis genesis) {
-    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, true);
+    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var follower = new Follower(host, copy);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
@@ -43,6 +44,7 @@ public final class Catalogs {
               Message message = Message.decode(body);
               switch (message) {
                 case Message.Have have -> {
+                  follower.heard(from, have);
                   herald.heard(from, have.version());
                   if (herald.audience().contains(from)) {
                     forks.heard(from, have);

@@ -35,7 +35,10 @@ final class Copy {
   private final Disk disk;
   private final Fleet genesis;
   private final int deltasKept;
-  private final boolean keepsAnswers;
+
+  /** The name of its node, if that is a tally node. */
+  private final Optional<String> tally;
+
   private final Deque<Delta> recent = new ArrayDeque<>();
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
   private final SourceItems sources;
@@ -45,11 +48,11 @@ final class Copy {
   private Optional<String> trouble = Optional.empty();
 
   Copy(Disk disk, Fleet genesis, int deltasKept) {
-    this(disk, genesis, deltasKept, false);
+    this(disk, genesis, deltasKept, Optional.empty());
   }
 
-  Copy(Disk disk, Fleet genesis, int deltasKept, boolean keepsAnswers) {
-    this.keepsAnswers = keepsAnswers;
+  Copy(Disk disk, Fleet genesis, int deltasKept, Optional<String> tally) {
+    this.tally = tally;
     this.disk = disk;
     this.genesis = genesis;
     this.deltasKept = deltasKept;
@@ -87,7 +90,12 @@ final class Copy {
 
   Message.Have have() {
     List<VersionGap> gaps = fleet.membership().gaps();
-    return new Message.Have(version(), gaps.isEmpty() ? 0 : gaps.getLast().reign(), refusedIds);
+    return new Message.Have(
+        version(), gaps.isEmpty() ? 0 : gaps.getLast().reign(), refusedIds, addedIn());
+  }
+
+  private long addedIn() {
+    return tally.map(fleet.membership()::reignThatAdded).orElse(0L);
   }
 
   void watch(Consumer<Fleet> watcher) {
@@ -147,6 +155,12 @@ final class Copy {
   }
 
   private void advance(Delta delta, Fleet next) {
+    if (tally.filter(name -> next.membership().wasAddedAgain(name, addedIn())).isPresent()) {
+      trouble =
+          Optional.of(
+              "the catalog had lost this node and has added it again, so its data is of another history: stop it, empty its data directory, and start it");
+      return;
+    }
     if (givesAnOldIdANewMeaning(next)) {
       return;
     }
@@ -199,7 +213,7 @@ final class Copy {
     boolean knownByThatName =
         fleet.programs().get(program.name()) instanceof Deployment held
             && held.origin() == program.origin();
-    return keepsAnswers
+    return tally.isPresent()
         && program.origin() <= version()
         && !knownByThatName
         && withOriginOf(program).findAny().isPresent();
@@ -213,7 +227,7 @@ final class Copy {
   private List<Long> idsWithANewMeaning(Fleet next) {
     List<Deployment> changed = next.programsNotIn(fleet);
     return changed.stream()
-        .filter(program -> !keepsAnswers || withOriginOf(program).findAny().isEmpty())
+        .filter(program -> tally.isEmpty() || withOriginOf(program).findAny().isEmpty())
         .flatMap(Deployment::runs)
         .filter(run -> run.id() <= version() && !isAmong(runsNamed(run.name()), run))
         .map(Deployment::id)

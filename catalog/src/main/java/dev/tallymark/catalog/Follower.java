@@ -35,6 +35,10 @@ final class Follower implements Catalog {
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
+
+  /** By node: the reign that it last said had added it. */
+  private final Map<String, Long> saidAddedIn = new HashMap<>();
+
   private Map<String, Bearer> tokens;
   private Membership membership;
   private int likelyLeader;
@@ -110,6 +114,18 @@ final class Follower implements Catalog {
   @Override
   public Optional<String> trouble() {
     return copy.trouble();
+  }
+
+  @Override
+  public boolean sharesHistoryWith(String node) {
+    Membership known = copy.fleet().membership();
+    return known.reignThatAdded(node) == 0
+        || node.equals(host.name())
+        || (saidAddedIn.get(node) instanceof Long reign && !known.wasAddedAgain(node, reign));
+  }
+
+  void heard(String from, Message.Have have) {
+    saidAddedIn.put(from, have.addedIn());
   }
 
   /** A depot's node has a copy too, but is not believed unasked. */

@@ -59,14 +59,20 @@ final class ForkRepair {
 
   private boolean needsASkip(String node, Message.Have have) {
     Fleet fleet = catalog.current();
-    if (fleet.membership().gaps().isEmpty() || isRecent(skippedForNodeAt, node)) {
+    if (isRecent(skippedForNodeAt, node) || have.version() > fleet.version() + FURTHEST_AHEAD) {
+      return false;
+    }
+    // It refuses all news, but has to be sent some before it can say why.
+    if (fleet.membership().wasAddedAgain(node, have.addedIn())) {
+      return have.version() >= fleet.version();
+    }
+    if (fleet.membership().gaps().isEmpty()) {
       return false;
     }
     VersionGap last = fleet.membership().gaps().getLast();
     boolean ofAnotherGap =
         have.version() >= last.resumedAt() && have.history() != 0 && have.history() != last.reign();
-    return (ofAnotherGap || have.version() > fleet.version())
-        && have.version() <= fleet.version() + FURTHEST_AHEAD;
+    return ofAnotherGap || have.version() > fleet.version();
   }
 
   private void skipPast(String node, long version) {

@@ -124,6 +124,7 @@ final class Ledger {
           forgottenThrough = fleet.version();
           noteGapAfter(before);
         }
+        case Change.AddTally(String node) -> fleet = fleet.withTallyAddedIn(node, reign);
         default -> {}
       }
     }

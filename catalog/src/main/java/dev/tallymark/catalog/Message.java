@@ -16,10 +16,11 @@ sealed interface Message {
    *
    * @param history the reign of the last gap in its copy's versions, or 0
    * @param refusedIds the runs for whose sake it has refused news
+   * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
    */
-  record Have(long version, long history, List<Long> refusedIds) implements Message {
+  record Have(long version, long history, List<Long> refusedIds, long addedIn) implements Message {
     Have(long version) {
-      this(version, 0, List.of());
+      this(version, 0, List.of(), 0);
     }
   }
 
@@ -39,10 +40,10 @@ sealed interface Message {
     var out = new Out();
     switch (this) {
       case Notice _ -> out.octet(0);
-      case Have(long version, long history, List<Long> refusedIds) -> {
+      case Have(long version, long history, List<Long> refusedIds, long addedIn) -> {
         out.octet(1).natural(version);
-        if (history != 0 || !refusedIds.isEmpty()) {
-          out.fixed(history).list(refusedIds, (id, o) -> o.natural(id));
+        if (history != 0 || !refusedIds.isEmpty() || addedIn != 0) {
+          out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
         }
       }
       case News(Delta delta) -> delta.write(out.octet(2));
@@ -64,7 +65,7 @@ sealed interface Message {
       case 1 -> {
         long version = in.natural();
         yield in.hasMore()
-            ? new Have(version, in.fixed(), in.list(In::natural))
+            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed())
             : new Have(version);
       }
       case 2 -> new News(Delta.read(in));

@@ -131,8 +131,9 @@ class StuckCopyTest {
     Fleet later = Transition.of(reused, add("later"), 2).fleet();
     Fleet resumed = Transition.of(later, new Change.ResumeProgram(1, 1), 2).fleet();
     var world = new World(5);
-    Copy depot = world.start("d", host -> new Copy(host.disk(), genesis, 0, false)).node();
-    Copy tally = world.start("t", host -> new Copy(host.disk(), genesis, 0, true)).node();
+    Copy depot = world.start("d", host -> new Copy(host.disk(), genesis, 0)).node();
+    Copy tally =
+        world.start("t", host -> new Copy(host.disk(), genesis, 0, Optional.of("t"))).node();
 
     for (Copy copy : List.of(depot, tally)) {
       copy.learn(lost);

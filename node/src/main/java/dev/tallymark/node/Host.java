@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +34,29 @@ public record Host(
   public Host watchedBy(Watchdog watching) {
     Threads watched = (purpose, lane) -> threads.start(purpose, lane).watchedBy(watching);
     return new Host(name, clock, random, network, disk, watched, watching, trace);
+  }
+
+  /** The same host, whose listeners get no message from a node that fails the test just then. */
+  public Host hearingOnly(Predicate<String> senders) {
+    var filtered =
+        new Network() {
+          @Override
+          public void send(String to, Topic topic, byte[] body) {
+            network.send(to, topic, body);
+          }
+
+          @Override
+          public void listen(Topic topic, Listener listener) {
+            network.listen(
+                topic,
+                (from, body) -> {
+                  if (senders.test(from)) {
+                    listener.receive(from, body);
+                  }
+                });
+          }
+        };
+    return new Host(name, clock, random, filtered, disk, threads, watchdog, trace);
   }
 
   /** The same host, and the same further threads, noting the steps of closes there. */

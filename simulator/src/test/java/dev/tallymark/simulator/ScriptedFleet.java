@@ -205,6 +205,10 @@ final class ScriptedFleet {
                                 keys.getOrDefault(name, SmallFleet.cipher())))));
   }
 
+  void startTally(String name) {
+    tallies.put(name, world.start(name, this::bootTally));
+  }
+
   Machine<TallyNode> tally(String name) {
     return requireNonNull(tallies.get(name));
   }
@@ -322,7 +326,7 @@ final class ScriptedFleet {
       catalogs.put(host.name(), catalog.at(host));
       return catalogOf(host.name());
     }
-    boolean atTally = genesis.fleet().tallies().contains(host.name());
+    boolean atTally = host.name().startsWith("t");
     Catalog real = atTally ? Catalogs.member(host, genesis) : Catalogs.follower(host, genesis);
     catalogs.put(host.name(), real);
     return real;

@@ -94,8 +94,9 @@ public final class TallyNode implements Tally {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
   }
 
-  public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
-    this.host = host;
+  public TallyNode(Host machine, Genesis genesis, Catalog catalog, long heapBytes) {
+    // Tally nodes take each other's tuples and answers by a program's id alone.
+    host = machine.hearingOnly(catalog::sharesHistoryWith);
     this.catalog = catalog;
 
     genesis.schemas().follow(catalog);

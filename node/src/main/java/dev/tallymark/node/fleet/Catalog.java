@@ -28,6 +28,14 @@ public interface Catalog {
    */
   void refresh(Consumer<Boolean> done);
 
+  /**
+   * False for a tally node that may know programs' ids otherwise, because it was added in a history
+   * that the voters have lost. It needs no quorum, only a word from that node.
+   */
+  default boolean sharesHistoryWith(String node) {
+    return true;
+  }
+
   /** Why this node's copy cannot follow the catalog, in words for an operator. */
   default Optional<String> trouble() {
     return Optional.empty();

@@ -115,6 +115,11 @@ public record Fleet(
     return with(membership.withGap(gap));
   }
 
+  /** At the same version. */
+  public Fleet withTallyAddedIn(String tally, long reign) {
+    return with(membership.adding(tally, reign));
+  }
+
   Fleet withTokens(SortedMap<String, Bearer> held) {
     return new Fleet(
         version + 1,

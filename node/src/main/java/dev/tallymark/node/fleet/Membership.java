@@ -16,11 +16,20 @@ import java.util.stream.Stream;
  * @param removed nodes that have been removed. Their names are never used again.
  * @param certifiedSince by node: its certificates that were issued before this time are revoked
  * @param gaps the last few, oldest first
+ * @param addedIn by tally node: the {@linkplain Deployment#reign reign} that added it, unless it is
+ *     a founder or an older build did that
  */
 public record Membership(
-    SortedSet<String> removed, SortedMap<String, Long> certifiedSince, List<VersionGap> gaps) {
+    SortedSet<String> removed,
+    SortedMap<String, Long> certifiedSince,
+    List<VersionGap> gaps,
+    SortedMap<String, Long> addedIn) {
   public static final Membership NONE =
-      new Membership(Collections.emptySortedSet(), Collections.emptySortedMap(), List.of());
+      new Membership(
+          Collections.emptySortedSet(),
+          Collections.emptySortedMap(),
+          List.of(),
+          Collections.emptySortedMap());
 
   private static final int GAPS_KEPT = 8;
 
@@ -31,18 +40,35 @@ public record Membership(
   Membership without(String node) {
     var gone = new TreeSet<>(removed);
     gone.add(node);
-    return new Membership(Collections.unmodifiableSortedSet(gone), certifiedSince, gaps);
+    return new Membership(Collections.unmodifiableSortedSet(gone), certifiedSince, gaps, addedIn);
   }
 
   Membership revoking(String node, long issuedBefore) {
     var since = new TreeMap<>(certifiedSince);
     since.merge(node, issuedBefore, Math::max);
-    return new Membership(removed, Collections.unmodifiableSortedMap(since), gaps);
+    return new Membership(removed, Collections.unmodifiableSortedMap(since), gaps, addedIn);
   }
 
   Membership withGap(VersionGap gap) {
     Stream<VersionGap> kept = gaps.stream().skip(Math.max(0, gaps.size() + 1 - GAPS_KEPT));
-    return new Membership(removed, certifiedSince, Stream.concat(kept, Stream.of(gap)).toList());
+    return new Membership(
+        removed, certifiedSince, Stream.concat(kept, Stream.of(gap)).toList(), addedIn);
+  }
+
+  Membership adding(String tally, long reign) {
+    var more = new TreeMap<>(addedIn);
+    more.put(tally, reign);
+    return new Membership(removed, certifiedSince, gaps, Collections.unmodifiableSortedMap(more));
+  }
+
+  /** The reign that added a tally node, or 0 if that is not known. */
+  public long reignThatAdded(String tally) {
+    return addedIn.getOrDefault(tally, 0L);
+  }
+
+  /** No name is added twice, so a node that another reign has added is of a lost history. */
+  public boolean wasAddedAgain(String tally, long firstReign) {
+    return firstReign != 0 && addedIn.getOrDefault(tally, firstReign) != firstReign;
   }
 
   Membership narrowing(VersionGap narrower) {
@@ -54,14 +80,15 @@ public record Membership(
                         ? narrower
                         : gap)
             .toList();
-    return new Membership(removed, certifiedSince, next);
+    return new Membership(removed, certifiedSince, next, addedIn);
   }
 
   public void write(Out out) {
     out.list(removed, (node, o) -> o.text(node));
     out.list(certifiedSince.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
-    if (!gaps.isEmpty()) {
+    if (!gaps.isEmpty() || !addedIn.isEmpty()) {
       out.list(gaps, VersionGap::write);
+      out.list(addedIn.entrySet(), (one, o) -> o.text(one.getKey()).fixed(one.getValue()));
     }
   }
 
@@ -72,6 +99,10 @@ public record Membership(
       certifiedSince.put(in.text(), in.signed());
     }
     List<VersionGap> gaps = in.hasMore() ? List.copyOf(in.list(VersionGap::read)) : List.of();
-    return new Membership(removed, certifiedSince, gaps);
+    var addedIn = new TreeMap<String, Long>();
+    for (int left = in.hasMore() ? in.index() : 0; left > 0; left--) {
+      addedIn.put(in.text(), in.fixed());
+    }
+    return new Membership(removed, certifiedSince, gaps, addedIn);
   }
 }

@@ -21,18 +21,21 @@ import java.util.Optional;
 record StoreOrigin(String lineage, String inode, String born) {
   private static final String FILE = "ORIGIN";
   private static final String UNKNOWN = "unknown";
+  private static final StoreOrigin DAMAGED = new StoreOrigin(UNKNOWN, UNKNOWN, UNKNOWN);
 
-  /** Empty for a store of an earlier build. A damaged file describes no store. */
-  static Optional<StoreOrigin> read(Path directory) throws IOException {
+  /** Empty for a store of an earlier build. A damaged or unreadable file describes no store. */
+  static Optional<StoreOrigin> read(Path directory) {
     try {
       String[] words =
           new String(Files.readAllBytes(directory.resolve(FILE)), UTF_8).split(" ", -1);
       return Optional.of(
           words.length == 3
               ? new StoreOrigin(words[0], words[1], words[2])
-              : new StoreOrigin(UNKNOWN, UNKNOWN, UNKNOWN));
+              : DAMAGED);
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    } catch (IOException _) {
+      return Optional.of(DAMAGED);
     }
   }
 

@@ -31,8 +31,8 @@ public record StoreWitness(String node, Path directory) {
     if (putBack && SiteBackup.puttingBack(opened::get, node).orElse(null) instanceof Batch mark) {
       LOG.warn("{} is a copy, or is older than it was, so it counts as restored", store);
       opened.write(mark);
-      opened.sync();
     }
+    opened.sync(); // the witness must never name a write that a power cut can take
     String lineage =
         origin.filter(_ -> !putBack).map(StoreOrigin::lineage).orElse(UUID.randomUUID().toString());
     StoreOrigin.record(store, lineage);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
+import dev.tallymark.server.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,19 @@ class DamagedDirectoryTest {
           assertThat(unreadable(store)).contains(60).hasSizeLessThan(8);
           assertThat(store.latest(HEAD)).containsExactly(new byte[] {WRITES - 1});
         });
+  }
+
+  @Test
+  @KnownBug("the writes that cannot be read")
+  void aWrongBitInATablesFooterCostsNothing() throws IOException {
+    harm(
+        ".sst",
+        content -> {
+          content[content.length - 1] ^= 1;
+          return content;
+        });
+
+    read(store -> assertThat(unreadable(store)).as("the writes that cannot be read").isEmpty());
   }
 
   @Test

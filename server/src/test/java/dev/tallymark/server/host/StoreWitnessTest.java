@@ -109,6 +109,17 @@ class StoreWitnessTest {
     assertThat(runAndSayIfRestored()).isTrue();
   }
 
+  @Test
+  void aBadSectorInTheOriginDoesNotKeepTheStoreShut() throws IOException {
+    Path origin = data.resolve("store/ORIGIN");
+    Files.delete(origin);
+    // Linux answers a read of a process's address 0 with an error of the device.
+    Files.createSymbolicLink(origin, Path.of("/proc/self/mem"));
+
+    assertThat(runAndSayIfRestored()).isTrue();
+    assertThat(runAndSayIfRestored()).isFalse();
+  }
+
   private void becomeWhole() {
     Out standing = new Out().natural(0).text("a").text("b");
     standing.flag(false).flag(true).natural(1).natural(1);
