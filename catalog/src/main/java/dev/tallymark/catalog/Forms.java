@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteCloses;
+import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
@@ -151,6 +152,7 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.ReportPause c -> c.pause().write(out.octet(109).text(c.depot()));
       case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
       case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
       case Change.ChooseAgain c -> out.octet(76).natural(c.round());
@@ -197,6 +199,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
       case 118 ->
           new Change.Admit(in.text(), in.signed(), in.text(), List.copyOf(in.list(In::index)));

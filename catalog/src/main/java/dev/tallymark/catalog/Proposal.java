@@ -61,6 +61,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.CloseAhead _,
           Change.ReportClock _,
           Change.ReportCloses _,
+          Change.ReportPause _,
           Change.Admit _ ->
           Optional.empty();
     };
@@ -73,6 +74,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
             || inner instanceof Change.ShrinkTables
             || inner instanceof Change.SkipVersions
             || inner instanceof Change.ReportCloses
+            || inner instanceof Change.ReportPause
             || (inner instanceof Change.Admit admit && !admit.endedStreams().isEmpty())
         ? Optional.empty()
         : Optional.of(new Proposal(id, basis, change, false));

@@ -10,7 +10,9 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Saved;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.EnumMap;
 import java.util.List;
@@ -29,6 +31,10 @@ final class AheadCloses {
   private static final long PATIENCE_MILLIS = 3_000;
 
   private static final long LOOK_MILLIS = 100;
+
+  /** A depot that is switched off without its promise only holds up changes after a restart. */
+  private static final long PROMISE_MILLIS = 1_500;
+
   private static final long INQUIRY_MILLIS = 500;
   private static final long MOST_ENTRIES_READ = 1_000;
 
@@ -44,8 +50,10 @@ final class AheadCloses {
   private final Streams streams;
   private final Lead lead;
   private final Function<Lane, Readers> lanes;
+  private final PausePromise pause;
   private @Nullable Attempt unconfirmed;
   private long calls;
+  private boolean recordingDeparture;
 
   AheadCloses(
       String depot,
@@ -53,7 +61,9 @@ final class AheadCloses {
       Log log,
       Streams streams,
       Lead lead,
-      Function<Lane, Readers> lanes) {
+      Function<Lane, Readers> lanes,
+      PausePromise pause) {
+    this.pause = pause;
     this.depot = depot;
     this.catalog = catalog;
     this.log = log;
@@ -77,6 +87,34 @@ final class AheadCloses {
     await(ahead.end().position(), attempt, version, PATIENCE_MILLIS, done);
   }
 
+  /**
+   * A depot that has closed every stream for ever will be switched off too, whichever call did it.
+   */
+  void recordDeparture() {
+    List<Mark> marks = log.prefix(log.committed()).marks();
+    Site site = requireNonNull(catalog.current().sites().get(depot));
+    if (recordingDeparture
+        || marks.isEmpty()
+        || marks.stream().anyMatch(mark -> mark.through() != Time.FOR_EVER)
+        || site.isWrittenOff()
+        || site.status()
+            .closedAhead()
+            .filter(held -> held.through() == Time.FOR_EVER)
+            .isPresent()) {
+      return;
+    }
+    recordingDeparture = true;
+    catalog.propose(
+        new Change.CloseAhead(depot, summary(Time.FOR_EVER)),
+        _ ->
+            lead.later(
+                PATIENCE_MILLIS,
+                () -> {
+                  recordingDeparture = false;
+                  recordDeparture();
+                }));
+  }
+
   private void forgetUnlessRepeated(long call) {
     unconfirmed = call == calls ? null : unconfirmed;
   }
@@ -91,7 +129,8 @@ final class AheadCloses {
         isInCatalog(position)
             && newestPrograms(version).entrySet().stream()
                 .allMatch(lane -> hasSaved(lane.getKey(), lane.getValue(), position));
-    if (saved || millisLeft <= 0) {
+    boolean awaitsPromise = pause.isUnsettled() && PATIENCE_MILLIS - millisLeft < PROMISE_MILLIS;
+    if ((saved && !awaitsPromise) || millisLeft <= 0) {
       unconfirmed = saved ? null : unconfirmed;
       done.accept(saved);
       return;
@@ -148,6 +187,9 @@ final class AheadCloses {
                 .mapToLong(row -> streams.clock(stream, row))
                 .reduce(latestFact, Math::max);
       }
+    }
+    if (through == Time.FOR_EVER) {
+      latestFact = Math.min(latestFact, log.newest(all.position()));
     }
     List<String> joined = all.joins().stream().map(Entry.Join::depot).distinct().toList();
     return new ClosedAhead(

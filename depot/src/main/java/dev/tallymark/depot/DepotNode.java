@@ -267,6 +267,7 @@ public final class DepotNode implements Depot {
           new LaneFeeds(
               host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
       feeds.overhear(member::heardFromTwin);
+      feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
     }
 
     Optional<String> trouble() {
@@ -312,6 +313,9 @@ public final class DepotNode implements Depot {
     @Override
     public void committed() {
       committed.changed();
+      if (owner != null) {
+        owner.logCommitted();
+      }
     }
 
     @Override

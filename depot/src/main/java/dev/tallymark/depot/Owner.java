@@ -41,6 +41,7 @@ final class Owner {
   private final SiteReporter reporter;
   private final LatenessMeter lateness;
   private final AheadCloses aheadCloses;
+  private final PausePromise pause;
   private final ClockReporter clockReporter;
   private final ClosesReporter closesReporter;
   private final TimeLimits limits;
@@ -77,7 +78,8 @@ final class Owner {
             () -> clockSetting(log, genesis).allowanceMillis(),
             lateness,
             new TrafficSampler(genesis, log, streams));
-    aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers);
+    pause = new PausePromise(site.depot(), catalog, host.disk(), log, lead);
+    aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     this.catalog = catalog;
@@ -102,7 +104,7 @@ final class Owner {
     followClockSetting(log.prefix(log.length()).horizon());
     reporter.report();
     lead.whenCommitted(clockReporter::report);
-    lead.whenCommitted(closesReporter::reportEnds);
+    lead.whenCommitted(this::reportEnds);
     catalogChanged();
   }
 
@@ -124,6 +126,20 @@ final class Owner {
     endStreamsAsAdmitted();
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
+    pause.report();
+  }
+
+  void logCommitted() {
+    pause.report();
+  }
+
+  boolean holdsFeeds() {
+    return pause.holdsFeeds();
+  }
+
+  private void reportEnds() {
+    aheadCloses.recordDeparture();
+    closesReporter.reportEnds();
   }
 
   /** Answers that knew nothing of a newcomer may have relied on these closes for ever (I7). */
@@ -284,7 +300,7 @@ final class Owner {
     if (!decision.entries().isEmpty()) {
       lead.append(decision.entries());
       if (decision.reply() instanceof Depot.Closed closed && closed.through() == Time.FOR_EVER) {
-        lead.whenCommitted(closesReporter::reportEnds);
+        lead.whenCommitted(this::reportEnds);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.tallymark.server;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
@@ -116,6 +117,35 @@ public final class CompilingExaminer implements Examiner {
           () -> done.accept(steady.verdict(source, startPoint, localWork, fleet, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
+    }
+  }
+
+  @Override
+  public void describe(String caller, List<Deployment> runs, Consumer<Optional<ObjectNode>> done) {
+    try {
+      threads.execute(caller, () -> done.accept(Optional.of(describe(runs))));
+    } catch (RejectedExecutionException _) {
+      done.accept(Optional.empty());
+    }
+  }
+
+  /** A plan that this build cannot read is about to give way to the one that it would make. */
+  private ObjectNode describe(List<Deployment> runs) {
+    try {
+      List<Plan> plans =
+          runs.stream()
+              .flatMap(
+                  run ->
+                      run
+                          .options()
+                          .plan()
+                          .flatMap(plan -> plan.decode(revisions.apply(run.schemaRevision())))
+                          .stream())
+              .toList();
+      return plans.isEmpty() ? Json.object() : (ObjectNode) Json.tree(PlanSummary.of(plans));
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
+      LOG.error("the plans of {} could not be described", runs.getFirst().name(), bug);
+      return Json.object();
     }
   }
 

@@ -65,7 +65,10 @@ public final class StartupCost {
   }
 
   private Result<Plan> check(Plan plan, List<Stage> stages) {
-    long allRows = genesis.statics().values().stream().mapToLong(List::size).sum();
+    long allRows =
+        genesis.schema().statics().stream()
+            .mapToLong(one -> genesis.knownStatics().newest(one.name()).size())
+            .sum();
     if (stages.stream().mapToLong(this::staticRowsRead).sum()
         > FREE_STATIC_ROWS + MAX_STATIC_PASSES * allRows) {
       return refused(
@@ -82,7 +85,7 @@ public final class StartupCost {
 
   private long staticRowsRead(Stage stage) {
     return atoms(stage).stream()
-        .mapToLong(atom -> genesis.statics().getOrDefault(atom.relation(), List.of()).size())
+        .mapToLong(atom -> genesis.knownStatics().newest(atom.relation()).size())
         .sum();
   }
 

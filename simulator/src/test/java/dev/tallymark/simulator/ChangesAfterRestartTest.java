@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.Topic;
+import java.util.List;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
@@ -22,10 +24,13 @@ class ChangesAfterRestartTest {
   private final Reviser admin = new Reviser(fleet, "t1");
   private final Deployment program = admin.deploy("hit", hits("arrive"));
 
-  @Test
-  void aDepotOnHolidayIsWaitedForOnlyOnce() {
-    goOnHoliday(200 * HOUR);
-    restart();
+  /** It was on again, and may have given the restarted node an answer that no other has. */
+  @Test void aDepotThatWentOnAfterItsCloseAheadIsWaitedForOnce() { fleet.close(2 * HOUR, "d000", "d001");
+  fleet.closeAhead(200 * HOUR, "d002");
+  fleet.scan("late", "d002", 250 * HOUR, "arrive");
+  fleet.settle();
+  assertThat(admin.rowsAt("t0", program)).containsExactly("late v1");
+  switchOff(); restart();
     assertThat(admin.replace(program, hits("depart"), 300 * HOUR))
         .isEqualTo(new ReplaceOutcome.Unsure());
 
@@ -37,9 +42,8 @@ class ChangesAfterRestartTest {
         .isEqualTo(done(300 * HOUR, "hit"));
   }
 
-  /** The depot may have taken a later fact, whose answer only the restarted node had. */
+  
   @Test
-  @KnownBug("a holiday holds no change up")
   void aDepotOnHolidayIsNotWaitedFor() {
     goOnHoliday(200 * HOUR);
     restart();
@@ -50,7 +54,83 @@ class ChangesAfterRestartTest {
   }
 
   @Test
-  void aDepotThatHasRetiredIsNotWaitedFor() {
+  void duringAHolidayTheFleetStillChoosesTheEarliestTime() {
+    goOnHoliday(200 * HOUR);
+    fleet.world.run(30_000);
+    fleet.tally("t0").powerCut();
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+    expectItIsReplaced();
+  }
+
+  @Test
+  void aDepotOnHolidaySendsNothingLaterUntilTheCatalogKnows() {
+    fleet.closeAhead(200 * HOUR, "d002");
+    ScriptedFleet.site("d002").forEach(node -> fleet.catalog.setCutOff(node, true));
+    ScriptedFleet.site("d002").forEach(node -> fleet.member(node).powerCut());
+    ScriptedFleet.site("d002").forEach(node -> fleet.member(node).start());
+    fleet.scan("late", "d002", 250 * HOUR, "arrive");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).isEmpty();
+
+    ScriptedFleet.site("d002").forEach(node -> fleet.catalog.setCutOff(node, false));
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("late v1");
+  }
+
+  @Test
+  void onceItsHolidayIsOverADepotNeedsNoCatalogAndIsWaitedFor() {
+    long end = fleet.world.wallMillis() + 60_000;
+    fleet.closeAhead(end, "d002");
+    ScriptedFleet.site("d002").forEach(node -> fleet.catalog.setCutOff(node, true));
+    fleet.world.run(60_000);
+    fleet.scan("next", "d002", end + 1, "arrive");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("next v1");
+
+    switchOff();
+    restart();
+    assertThat(admin.replace(program, hits("depart"), HOUR)).isEqualTo(new ReplaceOutcome.Unsure());
+  }
+
+  @Test
+  void aDepotThatLeftByAPlainCloseDoesNotStallTheNewVersion() {
+    fleet.scan("A", "d002", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.close(Time.FOR_EVER, "d002");
+    fleet.settle();
+    switchOff();
+    expectItIsReplaced();
+  }
+
+  @Test
+  void aVersionThatNeedsTheFactsOfSuchADepotIsRefused() {
+    fleet.scan("B", "d002", 3 * HOUR, "depart");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.close(Time.FOR_EVER, "d002");
+    fleet.settle();
+    switchOff();
+    assertThat(admin.replace(program, hits("depart"))).isEqualTo(new ReplaceOutcome.SwitchedOff(List.of("d002")));
+  }
+
+  @Test
+  void aStalledProgramIsReplacedAboveAllThatItCouldHaveGiven() {
+    var blinded = ScriptedFleet.blinded(2, 2, 1);
+    var reviser = new Reviser(blinded, "t0");
+    Deployment stalled = blinded.deploy("hit", hits("arrive"));
+    blinded.world.setWallMillis(5 * HOUR);
+    var _ = blinded.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
+    blinded.scan("p", "d000", 3 * HOUR, "arrive");
+    blinded.close(2 * HOUR, "d000", "d001");
+    blinded.tally("t1").crash();
+    blinded.tally("t1").start();
+    blinded.world.run(30_000);
+
+    assertThat(reviser.replace(stalled, hits("depart"), 2 * HOUR)).isEqualTo(new ReplaceOutcome.Unsure());
+    assertThat(reviser.replace(stalled, hits("depart"))).isEqualTo(done(3 * HOUR, "hit"));
+  }
+
+  @Test void aDepotThatHasRetiredIsNotWaitedFor() {
     goOnHoliday(Time.FOR_EVER);
     restart();
 

@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.Topic;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,10 +37,7 @@ class ChangesThatWouldWaitTest {
     assertThat(outcome).containsExactly(new ReplaceOutcome.Silent(List.of("t1")));
   }
 
-  /** N14. The change may have been made or not, and either version's answers could be wrong. */
-  @Test
-  @KnownBug("goes on without a quorum")
-  void aFenceWhoseChangeIsInDoubtHoldsNothingWithoutAQuorum() {
+  /** N14. */ @Test void aQuorumThatIsLostWhileAChangeIsPreparedHoldsNothing() {
     Deployment program = admin.deploy("hit", hits("arrive"));
     admin.begin(program, hits("depart"), OptionalLong.empty());
     fleet.world.runUntil(
@@ -52,9 +50,54 @@ class ChangesThatWouldWaitTest {
     expectItGoesOn(program);
   }
 
-  /** N6. */
+  /** N14. The node that took the call stops too, after the other has given a first reply. */
   @Test
-  void anAnswerOfTheFarFutureIsNamed() {
+  void aNodeThatHasGivenNoFinalReplyGoesOnByItself() {
+    Deployment program = admin.deploy("hit", hits("arrive"));
+    new Reviser(fleet, "t1").begin(program, hits("depart"), OptionalLong.empty());
+    fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 5_000);
+    Runnable hear = fleet.world.network().lose(one -> one.topic() == Topic.REVISIONS);
+    fleet.world.run(1_000);
+    fleet.tally("t1").pause();
+    fleet.catalog.setDown(true);
+    expectItGoesOn(program);
+
+    fleet.catalog.setDown(false);
+    hear.run();
+    fleet.tally("t1").resume();
+    fleet.scan("B", "d000", 300, "arrive");
+    fleet.scan("C", "d000", 300, "depart");
+    fleet.close(400, "d000", "d001");
+    fleet.world.run(30_000);
+    assertThat(admin.rowsAt("t1", program)).startsWith("A v1").isEqualTo(admin.rowsAt("t0", program));
+  }
+
+  @Test
+  void aNodeThatHasGivenItsFinalReplyDoesNotGuess() {
+    Deployment program = admin.deploy("hit", hits("arrive"));
+    makeAChangeThatT0DoesNotHearOf(program);
+    fleet.scan("A", "d000", 150, "arrive");
+    fleet.scan("B", "d000", 150, "depart");
+    fleet.world.run(20_000);
+    assertThat(admin.rowsAt("t0", program)).isEmpty();
+
+    fleet.catalog.setCutOff("t0", false);
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("B v2");
+  }
+
+  /** N14. The change may have been made or not, and either version's answers could be wrong. */
+  @Test
+  @KnownBug("goes on without a quorum")
+  void aFenceWhoseChangeIsInDoubtHoldsNothingWithoutAQuorum() {
+    Deployment program = admin.deploy("hit", hits("arrive"));
+    makeAChangeThatT0DoesNotHearOf(program);
+    fleet.close(200, "d000", "d001");
+    fleet.world.run(20_000);
+    assertThat(admin.progressAt("t0", program)).as("it goes on without a quorum").isEqualTo(200);
+  }
+
+  /** N6. */ @Test void anAnswerOfTheFarFutureIsNamed() {
     Deployment program = admin.deploy("hit", hits("arrive"));
     long future = fleet.world.wallMillis() + 12 * HOUR;
     fleet.scan("A", "d000", future, "arrive");
@@ -111,6 +154,13 @@ class ChangesThatWouldWaitTest {
     fleet.settle();
 
     assertThat(admin.rowsAt("t1", program)).containsExactly("A v1", "B v1", "C v2");
+  }
+
+  private void makeAChangeThatT0DoesNotHearOf(Deployment program) {
+    List<ReplaceOutcome> outcome = new Reviser(fleet, "t1").begin(program, hits("depart"), OptionalLong.of(100));
+    fleet.world.runUntil(() -> !fleet.catalogOf("t0").current().revisions().fences().isEmpty(), 5_000);
+    fleet.catalog.setCutOff("t0", true);
+    assertThat(admin.finish(outcome)).isEqualTo(done(100, "hit"));
   }
 
   private void expectItGoesOn(Deployment program) {

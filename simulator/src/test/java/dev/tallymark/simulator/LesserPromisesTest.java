@@ -51,7 +51,6 @@ class LesserPromisesTest {
 
   /** K27. */
   @Test
-  @KnownBug("can be replaced after a restart")
   void aStalledProgramCanBeReplacedAfterEveryTallyNodeHasRestarted() {
     assertThat(replaceAStalledProgram(List.of())).isInstanceOf(ReplaceOutcome.Done.class);
     assertThat(replaceAStalledProgram(TALLIES))

@@ -1,5 +1,8 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.oracle.Fact;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,17 +57,21 @@ class LimitsThatStayTest {
   }
 
   @Test
-  @KnownBug("These depots do not reply")
+  
   void aQuestionAboutOneDepotIsAnsweredWhileAnotherHasLeftAndIsOff() {
     var fleet =
         new QuestionFleet(1, ".stream scan(depot: symbol owner, at: time clock)", Map.of(), 1);
+    fleet.play(new Fact("scan", "d000", 5, List.of("d000", 5L)));
+    fleet.play(new Fact("scan", "d002", 7, List.of("d002", 7L)));
     fleet.closeAll(HOUR, "d000", "d001");
     fleet.closeAll(Time.FOR_EVER, "d002");
     fleet.world.run(30_000);
     var _ = fleet.world.network().isolate(ScriptedFleet.site("d002"));
     String source = ".decl at(at: time) .output at at(t) :- scan{depot: \"d000\", at: t}.";
 
-    assertThatCode(() -> fleet.finish(fleet.start(source, Optional.empty(), OptionalLong.empty())))
-        .doesNotThrowAnyException();
+    assertThat(fleet.finish(fleet.start(source, Optional.empty(), OptionalLong.empty()))).containsExactly(List.of("at", 5L));
+    for (String other : List.of(source.replace("d000", "d002"), source.replace("\"d000\"", "_"), source + " at(t) :- scan{at: t}, t > 6.")) {
+      assertThatThrownBy(() -> fleet.start(other, Optional.empty(), OptionalLong.empty())).hasMessageContaining("These depots do not reply");
+    }
   }
 }

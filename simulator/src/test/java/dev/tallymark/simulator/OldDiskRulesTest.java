@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.fleet.Change;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +66,23 @@ class OldDiskRulesTest {
     fleet.world.run(20_000);
 
     assertThat(admin.rowsAt("t0", program)).containsExactly("new v2");
+  }
+
+  @Test
+  void itLearnsFromTheDepotsThatAProgramHasBeenRemoved() {
+    Deployment other = admin.deploy("other", hits("arrive"));
+    var old = fleet.tally("t0").disk().copy();
+    fleet.catalog.apply(new Change.RemoveProgram(program.origin()));
+    admin.deploy("hit", hits("depart"));
+    fleet.catalog.setCutOff("t0", true);
+    fleet.world.network().cut(List.of("t0"), List.of("t1", "t2"));
+    fleet.tally("t0").restore(old);
+    fleet.tally("t0").start();
+    fleet.scan("A", "d000", 100, "arrive");
+    fleet.world.run(20_000);
+
+    assertThat(fleet.tally("t0").node().isKnownToBeRemoved(program)).isTrue();
+    assertThat(fleet.tally("t0").node().isKnownToBeRemoved(other)).isFalse();
   }
 
   private void replaceAndGoBack(Runnable beforeTheStart) {

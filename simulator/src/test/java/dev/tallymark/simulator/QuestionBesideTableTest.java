@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import java.util.stream.IntStream;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,34 @@ class QuestionBesideTableTest {
     }
     fleet.closeAll(300 * HOUR, ALL);
     assertThat(fleet.finish(waiting)).containsExactly(List.of("named", "south"));
+  }
+
+  @Test
+  void noTableBeginsBehindARowThatAQuestionHasStreamed() {
+    fleet.closeAll(2 * HOUR, ALL);
+    Ask waiting = ask(SEEN, 5 * HOUR);
+    fleet.play(new Fact("scan", "d000", 4 * HOUR, List.of("d000", 4 * HOUR)));
+    fleet.world.run(2_000);
+    assertThat(waiting.next().answers()).hasSize(1);
+
+    beginSlowTable(OptionalLong.of(3 * HOUR));
+    fleet.world.run(10_000);
+    assertThat(outcome).singleElement().isInstanceOfSatisfying(ReplaceOutcome.TooLate.class, late -> assertThat(late.reached().values()).containsExactly(4 * HOUR));
+    fleet.closeAll(5 * HOUR, ALL);
+    assertThat(fleet.finish(waiting)).isEmpty();
+  }
+
+  @Test
+  void aQuestionStreamsNoRowWhileATableIsBeingAgreedOn() {
+    Ask waiting = ask(SEEN, 5 * HOUR);
+    beginSlowTable(OptionalLong.of(3 * HOUR));
+    fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 10_000);
+    fleet.world.run(150);
+    fleet.play(new Fact("scan", "d000", 4 * HOUR, List.of("d000", 4 * HOUR)));
+
+    assertThatThrownBy(() -> IntStream.range(0, 10).forEach(_ -> assertThat(waiting.next().answers()).isEmpty()))
+        .hasMessageContaining("got a new table");
+    assertThat(outcome).containsExactly(done(3 * HOUR));
   }
 
   /** One depot does not say where its log ends, so the table waits for it. */

@@ -77,6 +77,23 @@ class TableInForceTest {
     assertThat(admin.putRegion("east", from)).isEqualTo(tooLate("named", from + 1));
   }
 
+  @Test
+  void aNodeWhoseClockIsFastGivesNothingOfAScheduledTable() {
+    var wall = new ClosingClock(1, OptionalLong.of(60_000));
+    List.of("d000", "d001").forEach(one -> fleet.catalog.apply(new Change.ReportClock(one, wall)));
+    admin.putRegion("north");
+    Deployment program = admin.deploy("named", NAMED);
+    long from = fleet.world.wallMillis() + 60_000;
+    admin.putRegion("typo", from);
+    fleet.tally("t2").jumpClock(ScriptedFleet.HOUR);
+    fleet.settle();
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1");
+
+    assertThat(admin.putRegion("west", from)).isEqualTo(done(from, "named"));
+    fleet.world.run(60_000);
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1", "west v3");
+  }
+
   /** Seeds 70160, 303758, 1300958 and 1307472. */
   @Test
   void aFirstVersionThatHasAnsweredIsInForceForSomeTime() {

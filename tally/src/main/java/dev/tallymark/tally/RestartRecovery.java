@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
@@ -19,6 +20,7 @@ import dev.tallymark.tally.question.Questions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -42,6 +44,9 @@ final class RestartRecovery {
 
   /** A drain that has lasted so long gives way to others, and is begun again if need be. */
   private static final long DRAIN_MILLIS = 6_000;
+
+  /** A depot's promise ends by its own clock, which may be a little ahead. */
+  private static final long CLOCK_MARGIN_MILLIS = 300_000;
 
   private final Clock clock;
   private final Catalog catalog;
@@ -113,8 +118,11 @@ final class RestartRecovery {
   /**
    * A time that those subscribers have not passed, unless the program's log here has too. It is
    * empty while that is not known, and asking again may then help.
+   *
+   * @param bearable if all that the program could have given is no later than this, it need not
+   *     have given it again. So a stalled one can be replaced.
    */
-  OptionalLong unknownHighWater(Deployment program) {
+  OptionalLong unknownHighWater(Deployment program, long bearable) {
     if (program.origin() > lastDoubtfulOrigin || regained.contains(program.origin())) {
       return OptionalLong.of(Time.NEVER);
     }
@@ -127,11 +135,13 @@ final class RestartRecovery {
       regained.add(program.origin());
       return OptionalLong.of(Time.NEVER);
     }
-    // A suspended program comes no further, so all that it could have given counts. A close for
-    // ever puts no bound on that.
-    return suspended && newest != Time.FOR_EVER && !hasCloseForEver(known.closes())
-        ? OptionalLong.of(answers.highWaterFrom(program, newest))
-        : OptionalLong.empty();
+    // A close for ever puts no bound on what the program could have given.
+    if (newest == Time.FOR_EVER || hasCloseForEver(known.closes())) {
+      return OptionalLong.empty();
+    }
+    // A suspended program comes no further, so all of that counts.
+    long bound = answers.highWaterFrom(program, newest);
+    return suspended || bound <= bearable ? OptionalLong.of(bound) : OptionalLong.empty();
   }
 
   /** One may have come and gone between two versions that this node has seen. */
@@ -227,12 +237,33 @@ final class RestartRecovery {
                   catalog.current().sites().values().stream()
                       .filter(site -> site.joinedAt().isPresent())
                       .toList();
+              sites.forEach(
+                  site -> endOfPause(site).ifPresent(end -> heard.putIfAbsent(site.depot(), end)));
               if (sites.stream().anyMatch(one -> one.isOpen() && !heard.containsKey(one.depot()))) {
                 clock.after(ASK_AGAIN_MILLIS, () -> askDepots(heard));
               } else if (heard == ends) {
                 logs = logsOf(sites);
               }
             });
+  }
+
+  /**
+   * Stands in for the reply of a depot that has promised to send nothing later than its close
+   * ahead. All its facts are closed, so a program that has those closes has the whole log.
+   */
+  private Optional<LogEnd> endOfPause(Site site) {
+    int streams = genesis.schema().streams().size();
+    return site.status()
+        .promisedPause()
+        .filter(log -> log.through() > answers.latestTimeOfDay() + CLOCK_MARGIN_MILLIS)
+        .map(
+            log ->
+                new LogEnd(
+                    0,
+                    0,
+                    Mark.ofStreams(log.marks(), streams).stream().map(Mark::through).toList(),
+                    log.horizon(),
+                    log.horizon()));
   }
 
   /** A depot that has left, or is written off, is closed for ever, and need not reply. */

@@ -231,4 +231,9 @@ public interface Tally {
   default Health catalogHealth() {
     return health();
   }
+
+  /** Whether a node with a newer copy of the catalog has shown that this program is gone. */
+  default boolean isKnownToBeRemoved(Deployment program) {
+    return false;
+  }
 }

@@ -105,6 +105,7 @@ public final class TallyNode implements Tally {
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
+    sites = new SiteReports(host, catalog);
     answers =
         new Answers(
             host,
@@ -112,7 +113,8 @@ public final class TallyNode implements Tally {
             catalog.current(),
             this::planOf,
             this::suspendHere,
-            this::stopEverywhere);
+            this::stopEverywhere,
+            sites::timeOfDay);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -143,7 +145,7 @@ public final class TallyNode implements Tally {
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(
         lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
-    sites = new SiteReports(host, catalog);
+
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
     endPreviousRuns();
@@ -214,6 +216,11 @@ public final class TallyNode implements Tally {
   @Override
   public Optional<String> suspended(Deployment program) {
     return answers.suspended(program);
+  }
+
+  @Override
+  public boolean isKnownToBeRemoved(Deployment program) {
+    return witnesses.haveSeenRemoved(program.origin());
   }
 
   @Override

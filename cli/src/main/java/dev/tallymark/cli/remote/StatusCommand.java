@@ -63,7 +63,8 @@ public final class StatusCommand extends RemoteCommand {
       JsonNode view = tally.get("/v1/fleet");
       JsonNode roster = view.path("depots");
       view.path("troubles").forEach(troubles::add);
-      JsonNode programs = tally.get("/v1/programs").path("programs");
+      // This list needs no quorum, which an operator may just have lost.
+      JsonNode programs = tally.get("/v1/fleet/programs").path("programs");
       programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
       report.put("depots", roster.size()).put("programs", programs.size());
       summary.row("depots", Table.number(roster.size()) + furthestBehind(roster));

@@ -27,6 +27,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -68,6 +69,7 @@ public final class LaneFeeds {
   private final Alarm following;
   private final Predicate<Fleet> hasKey;
   private ReplyListener overhearing = (_, _, _) -> {};
+  private BooleanSupplier held = () -> false;
   private Fleet fleet;
   private long followDue = Long.MIN_VALUE;
   private long version = -1;
@@ -117,6 +119,11 @@ public final class LaneFeeds {
 
   public void overhear(ReplyListener listener) {
     overhearing = listener;
+  }
+
+  /** The feeds stop meanwhile. It is asked again when the log grows or the catalog changes. */
+  public void holdWhile(BooleanSupplier condition) {
+    held = condition;
   }
 
   /** Those who read the log in one lane, for expiry. */
@@ -196,7 +203,10 @@ public final class LaneFeeds {
     postponed.remove(lane);
     requireNonNull(alarms.get(lane)).cancel();
     boolean runs =
-        leading && (busy.contains(lane) || lane.isAlwaysConnected()) && hasKey.test(fleet);
+        leading
+            && (busy.contains(lane) || lane.isAlwaysConnected())
+            && hasKey.test(fleet)
+            && !held.getAsBoolean();
     of(lane).follow(term, runs ? Optional.of(log.head()) : Optional.empty(), fleet);
   }
 

@@ -87,7 +87,7 @@ final class InputStatistics {
   private Set<Object> scan(Lookup lookup) {
     var values = new HashSet<>();
     Schema schema = genesis.schema();
-    List<byte[]> rows = genesis.statics().getOrDefault(lookup.relation, List.of());
+    List<byte[]> rows = genesis.knownStatics().newest(lookup.relation);
     for (byte[] encoded :
         schema.find(lookup.relation).map(one -> AddedColumns.fit(rows, one, schema)).orElse(rows)) {
       List<Object> row = Values.decode(encoded);

@@ -175,6 +175,9 @@ public sealed interface Change {
   /** The depot has committed these closes. */
   record ReportCloses(String depot, SiteCloses closes) implements Change {}
 
+  /** A depot that has closed ahead says whether it may still send anything. */
+  record ReportPause(String depot, SitePause pause) implements Change {}
+
   /** Begins a {@link WriteOff}. Refused for a depot that has not been admitted. */
   record WriteOffSite(String depot, String reason, String by) implements Change {}
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Time;
 import java.util.AbstractMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class KnownStatics extends AbstractMap<String, List<byte[]>> {
   private final Map<String, List<byte[]>> unpacked = new ConcurrentHashMap<>();
 
   private Map<String, StaticTable> followed = Map.of();
+  private volatile Revisions known = Revisions.NONE;
 
   /** They stay known until more are dropped, for a thread that is behind the catalog. */
   private Set<String> droppedLast = Set.of();
@@ -60,6 +62,18 @@ public final class KnownStatics extends AbstractMap<String, List<byte[]>> {
     }
     droppedLast = dropped;
     unpacked.keySet().retainAll(OldTables.readByRuns(fleet));
+    known = revisions;
+  }
+
+  /** It names the later tables that this map finds. Its fences may be old. */
+  public Revisions revisions() {
+    return known;
+  }
+
+  /** The rows that a program will go on with: the newest of a relation, or those of a table. */
+  public List<byte[]> newest(String name) {
+    return getOrDefault(
+        known.tablesAfter(Time.FOR_EVER, List.of(name)).getOrDefault(name, name), List.of());
   }
 
   public void learn(StaticTable.Rows rows) {

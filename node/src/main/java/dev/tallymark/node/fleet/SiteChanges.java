@@ -65,6 +65,15 @@ final class SiteChanges {
         : with(fleet, site, site.status().with(both));
   }
 
+  static Transition reportPause(Fleet fleet, Change.ReportPause report) {
+    if (!(fleet.sites().get(report.depot()) instanceof Site site)) {
+      return Transition.unchanged(fleet, false);
+    }
+    return site.status().pause().map(report.pause()::follows).orElse(true)
+        ? with(fleet, site, site.status().with(report.pause()))
+        : Transition.unchanged(fleet, true);
+  }
+
   static Transition writeOff(Fleet fleet, Change.WriteOffSite change) {
     Site site = fleet.sites().get(change.depot());
     if (site == null || site.joinedAt().isEmpty() || site.isWrittenOff()) {

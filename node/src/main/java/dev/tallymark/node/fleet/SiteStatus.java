@@ -20,7 +20,8 @@ public record SiteStatus(
     Optional<WriteOff> writeOff,
     Optional<ClosingClock> clock,
     long sparesSince,
-    SiteCloses closes) {
+    SiteCloses closes,
+    Optional<SitePause> pause) {
   public static final SiteStatus ORDINARY =
       new SiteStatus(
           Optional.empty(),
@@ -28,7 +29,8 @@ public record SiteStatus(
           Optional.empty(),
           Optional.empty(),
           0,
-          SiteCloses.UNKNOWN);
+          SiteCloses.UNKNOWN,
+          Optional.empty());
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
@@ -36,29 +38,49 @@ public record SiteStatus(
   private static final int CLOCK_TAG = 4;
   private static final int SPARES_TAG = 9;
   private static final int CLOSES_TAG = 17;
+  private static final int PAUSE_TAG = 23;
+
+  /** How far the promise about its last close ahead has come, if it has begun. */
+  public Optional<SitePause.Stage> pauseStage() {
+    return closedAhead
+        .flatMap(log -> pause.filter(it -> it.position() == log.end().position()))
+        .map(SitePause::stage);
+  }
+
+  /** Its last close ahead, if the depot stands by its {@link SitePause}. */
+  public Optional<ClosedAhead> promisedPause() {
+    return closedAhead.filter(_ -> pauseStage().equals(Optional.of(SitePause.Stage.PROMISED)));
+  }
 
   SiteStatus lacking(Optional<LogPoint> point) {
-    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince, closes);
+    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince, closes, pause);
   }
 
   SiteStatus with(ClosedAhead ahead) {
-    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes);
+    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes, pause);
   }
 
   SiteStatus with(WriteOff written) {
-    return new SiteStatus(lacks, closedAhead, Optional.of(written), clock, sparesSince, closes);
+    return new SiteStatus(
+        lacks, closedAhead, Optional.of(written), clock, sparesSince, closes, pause);
   }
 
   SiteStatus with(ClosingClock set) {
-    return new SiteStatus(lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes);
+    return new SiteStatus(
+        lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes, pause);
   }
 
   SiteStatus withSparesSince(long epoch) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes);
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes, pause);
   }
 
   SiteStatus with(SiteCloses told) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, told);
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, told, pause);
+  }
+
+  SiteStatus with(SitePause told) {
+    return new SiteStatus(
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, Optional.of(told));
   }
 
   public void write(Out out) {
@@ -75,6 +97,7 @@ public record SiteStatus(
             CLOSES_TAG,
             Optional.of(closes).filter(told -> !told.equals(SiteCloses.UNKNOWN)),
             SiteCloses::write)
+        .putIfPresent(PAUSE_TAG, pause, SitePause::write)
         .write(out);
   }
 
@@ -86,6 +109,7 @@ public record SiteStatus(
         fields.get(WRITE_OFF_TAG, WriteOff::read),
         fields.get(CLOCK_TAG, ClosingClock::read),
         fields.get(SPARES_TAG, In::natural).orElse(0L),
-        fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN));
+        fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN),
+        fields.get(PAUSE_TAG, SitePause::read));
   }
 }

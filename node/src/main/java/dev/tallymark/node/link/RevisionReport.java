@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -19,10 +20,12 @@ import java.util.stream.LongStream;
  * @param version of the node's copy of the catalog
  * @param lastRevision a copy of this version has every fence and replacement that the node's has
  * @param sure whether it is a tally node that is known to have missed no fence
+ * @param origins of the programs in that copy, if they were asked for
  */
-public record RevisionReport(long round, long version, long lastRevision, boolean sure) {
-  public static byte[] encodeRequest(long round) {
-    return new Out().flag(true).fixed(round).toBytes();
+public record RevisionReport(
+    long round, long version, long lastRevision, boolean sure, Optional<ProgramSet> origins) {
+  public static byte[] encodeRequest(long round, boolean withOrigins) {
+    return new Out().flag(true).fixed(round).flag(withOrigins).toBytes();
   }
 
   /** Replies to the tally nodes' requests, each time after a sync, and hands on the replies. */
@@ -41,11 +44,23 @@ public record RevisionReport(long round, long version, long lastRevision, boolea
               Fleet fleet = catalog.current();
               if (!isRequest) {
                 replies.accept(
-                    from, new RevisionReport(round, in.natural(), in.natural(), in.flag()));
+                    from,
+                    new RevisionReport(
+                        round,
+                        in.natural(),
+                        in.natural(),
+                        in.flag(),
+                        in.hasMore() ? Optional.of(ProgramSet.read(in)) : Optional.empty()));
               } else if (fleet.tallies().contains(from)) {
+                Optional<ProgramSet> origins =
+                    in.hasMore() && in.flag() ? Optional.of(originsOf(fleet)) : Optional.empty();
                 byte[] reply =
                     new RevisionReport(
-                            round, fleet.version(), lastRevision(fleet), sure.getAsBoolean())
+                            round,
+                            fleet.version(),
+                            lastRevision(fleet),
+                            sure.getAsBoolean(),
+                            origins)
                         .encode();
                 host.disk().sync(() -> host.network().send(from, Topic.REVISIONS, reply));
               }
@@ -63,13 +78,13 @@ public record RevisionReport(long round, long version, long lastRevision, boolea
         .orElse(0);
   }
 
+  private static ProgramSet originsOf(Fleet fleet) {
+    return ProgramSet.of(fleet.programs().values().stream().map(Deployment::origin).toList());
+  }
+
   private byte[] encode() {
-    return new Out()
-        .flag(false)
-        .fixed(round)
-        .natural(version)
-        .natural(lastRevision)
-        .flag(sure)
-        .toBytes();
+    Out out = new Out().flag(false).fixed(round).natural(version).natural(lastRevision).flag(sure);
+    origins.ifPresent(set -> set.write(out));
+    return out.toBytes();
   }
 }

@@ -6,8 +6,8 @@ import dev.tallymark.seal.Out;
 import java.util.OptionalLong;
 
 /**
- * What a depot's owner tells the tally nodes every few seconds, for people to look at. No answer
- * depends on it.
+ * What a depot's owner tells the tally nodes every few seconds, mostly for people to look at. Only
+ * the start of a version that answers from tables alone depends on it.
  *
  * @param wallMillis the site's time of day
  * @param allowanceMillis empty unless it closes by the clock

@@ -187,7 +187,7 @@ public final class Api {
     var questions = new QuestionThreads(genesis);
     routes.add("POST", ASK, gate.forAnalysts(new AskCall(supervisor, bodies, questions)::post));
     routes.add("POST", WHY, gate.forAnalysts(new WhyCall(supervisor, bodies, questions)::post));
-    var drafts = new DraftCalls(genesis, bodies);
+    var drafts = new DraftCalls(genesis, supervisor, bodies);
     routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
     routes.add("POST", "/v1/drafts/estimate", gate.forAnalysts(programs::estimate));
     routes.add("POST", "/v1/drafts/trial", gate.forAnalysts(drafts::trial));

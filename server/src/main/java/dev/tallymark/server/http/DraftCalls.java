@@ -4,6 +4,8 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.CompileGuard;
 import dev.tallymark.server.FairExecutor;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import java.util.concurrent.CancellationException;
@@ -19,11 +21,13 @@ final class DraftCalls {
   private static final int MAX_TRIAL_BYTES = 1 << 20;
 
   private final Genesis genesis;
+  private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
   private final FairExecutor analyses = new FairExecutor("analyses", 1, 32);
   private final FairExecutor trials = new FairExecutor("trials", 1, 4);
 
-  DraftCalls(Genesis genesis, Bodies bodies) {
+  DraftCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies) {
+    this.supervisor = supervisor;
     this.genesis = genesis;
     this.bodies = bodies;
   }
@@ -50,7 +54,13 @@ final class DraftCalls {
                 poll -> new Drafts(genesis).trial(Bodies.parseObject(bytes), poll)));
   }
 
-  private static void run(Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
+  /** The schema or a table may have just changed at another node. */
+  private void run(Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
+    ProgramCalls.current(new Session<>(exchange, supervisor), () -> start(exchange, thread, json));
+  }
+
+  private static void start(
+      Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
     // An editor drops a request as soon as there is a newer text.
     var dropped = new AtomicBoolean();
     exchange.whenFinished(() -> dropped.set(true));

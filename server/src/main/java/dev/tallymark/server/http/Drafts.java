@@ -83,13 +83,17 @@ final class Drafts {
     long since = time(request, "since", Time.NEVER);
     long through = time(request, "through", Time.FOR_EVER);
     List<Trial.Fact> facts = facts(request.path("facts"));
-    Plan plan = plan(new Source("draft.dl", request.get("source").stringValue()), poll);
+    var source = new Source("draft.dl", request.get("source").stringValue());
+    Plan plan = plan(source, poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
       throw new Problem(
           400,
           "The program uses `tick`, which never ends. Say how far the depots have closed, with `through`.");
     }
-    return text(Trial.run(plan, genesis.statics(), facts, since, through, poll));
+    var periods = new TrialPeriods(schema, source, genesis.knownStatics().revisions(), poll);
+    return text(
+        Trial.run(
+            periods.of(plan, facts, since, through), genesis.statics(), facts, through, poll));
   }
 
   /** A trial refuses what the fleet would. */
@@ -105,11 +109,16 @@ final class Drafts {
             .then(
                 new StartupCost(genesis, source, new CompileBudget(StartupCost.STEPS, poll))
                     ::check);
-    return plan.value()
+    return accepted(plan);
+  }
+
+  static <T> T accepted(Result<T> result) {
+    return result
+        .value()
         .orElseThrow(
             () ->
-                new Problem(422, Diagnostics.render(plan.diagnostics()))
-                    .with("diagnostics", CompilingExaminer.json(plan.diagnostics())));
+                new Problem(422, Diagnostics.render(result.diagnostics()))
+                    .with("diagnostics", CompilingExaminer.json(result.diagnostics())));
   }
 
   private static long time(JsonNode request, String member, long usual) {

@@ -7,6 +7,9 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.server.Json;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -51,6 +54,14 @@ public interface Examiner {
    * refused it.
    */
   default void settled(String program, long version) {}
+
+  /**
+   * Calls back once, on any thread, with the members of an analysis that follow from the stored
+   * plans of these runs, or with nothing if it is too busy.
+   */
+  default void describe(String caller, List<Deployment> runs, Consumer<Optional<ObjectNode>> done) {
+    done.accept(Optional.of(Json.object()));
+  }
 
   /**
    * Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned.

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -78,7 +79,8 @@ final class ProgramCalls {
 
   /**
    * The program that the path names, with every change that any node has confirmed. With no quorum
-   * this node's version serves, so answers flow without the catalog; but it proves no absence.
+   * this node's version serves, so answers flow without the catalog; but it proves no absence. It
+   * is only for a program's answers, and what they wait for.
    */
   static void find(Session<Tally> session, Consumer<Deployment> then) {
     find(session, REFRESH_TRIES, then);
@@ -94,21 +96,36 @@ final class ProgramCalls {
 
   /** Goes on once this node has every change that any node had confirmed before. */
   static void confirmed(Session<Tally> session, Runnable then) {
-    confirmed(session, CONFIRM_TRIES, then);
+    confirmed(session, CONFIRM_TRIES, Problem::noQuorum, then);
   }
 
-  private static void confirmed(Session<Tally> session, int tries, Runnable then) {
+  private static void confirmed(
+      Session<Tally> session, int tries, Supplier<Problem> otherwise, Runnable then) {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
           if (fresh) {
             then.run();
           } else if (tries > 1) {
-            confirmed(session, tries - 1, then);
+            confirmed(session, tries - 1, otherwise, then);
           } else {
-            throw Problem.noQuorum();
+            throw otherwise.get();
           }
         });
+  }
+
+  /** The same for a call that changes nothing. */
+  static void current(Session<Tally> session, Runnable then) {
+    confirmed(session, CONFIRM_TRIES, ProgramCalls::mayBeOld, then);
+  }
+
+  /** The program that the path names, as it is now. */
+  static void findCurrent(Session<Tally> session, Consumer<Deployment> then) {
+    current(session, () -> then.accept(named(session).orElseThrow(() -> noSuchProgram(session))));
+  }
+
+  private static Problem mayBeOld() {
+    return Problem.unavailable("it cannot reach the catalog, and its own copy may be old");
   }
 
   private static Optional<Deployment> named(Session<Tally> session) {
@@ -129,7 +146,8 @@ final class ProgramCalls {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
-          if (named(session).orElse(null) instanceof Deployment program) {
+          if (named(session).orElse(null) instanceof Deployment program
+              && !session.ask(machines -> machines.role().isKnownToBeRemoved(program))) {
             then.accept(program);
           } else if (fresh) {
             throw noSuchProgram(session);
@@ -199,6 +217,9 @@ final class ProgramCalls {
         exchange,
         given,
         (bytes, startPoint, fresh) -> {
+          if (!fresh) {
+            throw mayBeOld();
+          }
           FleetProfile fleet = profile(exchange, Lane.NORMAL);
           examine(
               exchange,
@@ -207,7 +228,7 @@ final class ProgramCalls {
               localWork,
               fleet,
               it -> exchange.reply(200, EstimateJson.of(it, fleet)),
-              refused -> refuseIfSure(refused, fresh));
+              ProgramCalls::refuse);
         });
   }
 
@@ -336,7 +357,13 @@ final class ProgramCalls {
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
           if (sameWork && program.requestedStart().equals(change.startPoint())) {
-            exchange.reply(status, body.setAll(analysis));
+            body.setAll(analysis);
+            if (program.options().versions().stored().isEmpty()
+                && outcome == Catalog.Outcome.CHANGED) {
+              exchange.reply(status, body);
+            } else {
+              replyWithPlans(exchange, status, program, body);
+            }
           } else {
             replyWithAnalysis(exchange, program, body);
           }
@@ -359,20 +386,33 @@ final class ProgramCalls {
         program.requestedStart(),
         Optional.of(program.options().localWork()),
         FleetProfile.UNKNOWN,
-        accepted -> exchange.reply(200, body.setAll(accepted.analysis())),
+        accepted -> replyWithPlans(exchange, 200, program, body.setAll(accepted.analysis())),
         refused -> {
           body.putObject("outputs");
           List.of("rules", "leaves", "state").forEach(body::putArray);
           body.putArray("warnings").add("this version would refuse it: " + refused.text());
-          exchange.reply(200, body);
+          replyWithPlans(exchange, 200, program, body);
         });
+  }
+
+  /**
+   * What leaves and what is kept go by the stored plans. Those may be of another build, or of
+   * several versions, so a fresh analysis of the source need not show them.
+   */
+  void replyWithPlans(Exchange exchange, int status, Deployment program, ObjectNode body) {
+    examiner.describe(
+        exchange.bearer().name(),
+        program.runs().toList(),
+        plans ->
+            exchange.later(
+                () -> exchange.reply(status, body.setAll(plans.orElseThrow(Problem::overloaded)))));
   }
 
   void list(Exchange exchange) {
     Session<Tally> session = managing(exchange, supervisor);
-    session.<Boolean>await(
-        (machines, done) -> machines.catalog().refresh(done),
-        _ -> {
+    current(
+        session,
+        () -> {
           ObjectNode body = Json.object();
           ArrayNode list = body.putArray("programs");
           programs(session).values().stream()
@@ -394,7 +434,7 @@ final class ProgramCalls {
   }
 
   static void findWithUsage(Session<Tally> session, BiConsumer<Deployment, Tally.Usage> then) {
-    find(
+    findCurrent(
         session,
         program ->
             session.<Tally.Usage>await(

@@ -67,7 +67,7 @@ final class ReplaceProblems {
               "half of the open depots must take note of the change, and fewer replied. Nothing was changed");
       case ReplaceOutcome.SwitchedOff(var depots) ->
           throw Problem.unavailable(
-              "the new versions would stand still until they have read facts of %s, which closed ahead and gave no reply. Switch those depots on, or give a later `%s`. Nothing was changed"
+              "the new versions would stand still until they have read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on, or give a later `%s`. Nothing was changed"
                   .formatted(String.join(" and ", depots), parameter));
       case ReplaceOutcome.Closed(long through) ->
           throw new Problem(

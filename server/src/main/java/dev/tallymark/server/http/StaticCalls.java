@@ -14,7 +14,6 @@ import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -28,19 +27,18 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     bodies.whole(
         exchange,
         MAX_TABLE_BYTES,
-        bytes ->
-            ProgramCalls.confirmed(
-                ProgramCalls.managing(exchange, supervisor),
-                () ->
-                    find(
-                        exchange,
-                        (session, relation) -> put(session, rows(bytes, relation), from))));
+        bytes -> {
+          Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+          ProgramCalls.confirmed(session, () -> put(session, rows(bytes, named(exchange)), from));
+        });
   }
 
   void get(Exchange exchange) {
-    find(
-        exchange,
-        (session, relation) -> {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    ProgramCalls.current(
+        session,
+        () -> {
+          Relation relation = named(exchange);
           ObjectNode body = Json.object().put("name", relation.name());
           ArrayNode list = body.putArray("versions");
           int founding = genesis.statics().getOrDefault(relation.name(), List.of()).size();
@@ -71,25 +69,14 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
         });
   }
 
-  /** The relation may have been added to the schema a moment ago. */
-  private void find(Exchange exchange, BiConsumer<Session<Tally>, Relation> then) {
-    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-    String name = exchange.path("name");
-    session.<Boolean>await(
-        (machines, done) -> machines.catalog().refresh(done),
-        fresh ->
-            then.accept(
-                session,
-                genesis.schema().statics().stream()
-                    .filter(relation -> relation.name().equals(name))
-                    .findFirst()
-                    .orElseThrow(
-                        () ->
-                            fresh
-                                ? new Problem(
-                                    404,
-                                    "The schema has no such static relation. GET /v1/schema lists them.")
-                                : Problem.noQuorum())));
+  private Relation named(Exchange exchange) {
+    return genesis.schema().statics().stream()
+        .filter(relation -> relation.name().equals(exchange.path("name")))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Problem(
+                    404, "The schema has no such static relation. GET /v1/schema lists them."));
   }
 
   private StaticTable.Rows rows(byte[] text, Relation relation) {

@@ -7,13 +7,18 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * A draft run on a few facts, in one engine. It shares its process with the real programs, so its
@@ -37,57 +42,93 @@ final class Trial {
   /** With a reason in {@code stopped}, the answers are right, but may not be all. */
   record Outcome(List<Answer> answers, long undefinedResults, Optional<String> stopped) {}
 
-  private final Plan plan;
-  private final List<Answer> answers = new ArrayList<>();
-  private long answerBytes;
+  /** A plan for the answers of the time in which the tables that the draft reads stay the same. */
+  record Period(Plan plan, long since, Tenure tenure) {}
 
-  private Trial(Plan plan) {
-    this.plan = plan;
-  }
+  private record Identity(String relation, ByteBuffer values) {}
+
+  private final long start = System.nanoTime();
+  private final List<Answer> answers = new ArrayList<>();
+  private final Set<Identity> given = new HashSet<>();
+  private long answerBytes;
+  private long undefinedResults;
+
+  private Trial() {}
 
   /** The answers that are final once every depot has closed through a time. */
   static Outcome run(
-      Plan plan,
+      List<Supplier<Period>> periods,
       Map<String, List<byte[]>> statics,
       List<Fact> facts,
-      long since,
       long through,
       Runnable poll) {
-    var trial = new Trial(plan);
-    Engine engine = null;
+    var trial = new Trial();
     try {
-      var setup = new Engine.Setup(plan.schema(), plan.stages().getFirst(), statics, since);
-      engine = Engines.create(setup, trial::take);
+      for (Supplier<Period> period : periods) {
+        trial.requireTime();
+        trial.evaluate(period.get(), statics, facts, through, poll);
+      }
+      return new Outcome(trial.answers, trial.undefinedResults, Optional.empty());
+    } catch (Runaway e) {
+      return new Outcome(
+          trial.answers, trial.undefinedResults, Optional.ofNullable(e.getMessage()));
+    }
+  }
+
+  private void evaluate(
+      Period period,
+      Map<String, List<byte[]>> statics,
+      List<Fact> facts,
+      long through,
+      Runnable poll) {
+    Plan plan = period.plan;
+    var setup = new Engine.Setup(plan.schema(), plan.stages().getFirst(), statics, period.since);
+    Engine engine = Engines.create(setup, (send, tuple) -> take(period, send, tuple));
+    try {
       for (Fact fact : facts) {
         engine.fact(fact.stream, fact.values);
       }
       int streams = Math.max(1, plan.schema().streams().size());
-      long horizon = through == Time.FOR_EVER ? Time.NEVER : through;
-      engine.advance(new Cut(EVERY_DEPOT, streams, horizon, (_, _) -> through));
+      long closed = Math.min(through, period.tenure.until());
+      long horizon = closed == Time.FOR_EVER ? Time.NEVER : closed;
+      engine.advance(new Cut(EVERY_DEPOT, streams, horizon, (_, _) -> closed));
       finish(engine, poll);
-      return new Outcome(trial.answers, engine.undefinedResults(), Optional.empty());
-    } catch (Runaway e) {
-      long undefined = engine == null ? 0 : engine.undefinedResults();
-      return new Outcome(trial.answers, undefined, Optional.ofNullable(e.getMessage()));
+    } finally {
+      undefinedResults += engine.undefinedResults();
     }
   }
 
-  private static void finish(Engine engine, Runnable poll) {
-    long start = System.nanoTime();
+  private void requireTime() {
+    if (System.nanoTime() - start > MAX_NANOS) {
+      throw tooLong();
+    }
+  }
+
+  private static Runaway tooLong() {
+    return new Runaway(
+        "it worked for too long; look for a recursion that never ends, a huge range, or atoms that share no variable");
+  }
+
+  private void finish(Engine engine, Runnable poll) {
     while (!engine.run(SLICE)) {
       poll.run();
       if (engine.stateBytes() > MAX_STATE_BYTES) {
         throw new Runaway("it kept more than " + (MAX_STATE_BYTES >> 20) + " MiB");
       }
-      if (engine.work() > MAX_WORK || System.nanoTime() - start > MAX_NANOS) {
-        throw new Runaway(
-            "it worked for too long; look for a recursion that never ends, a huge range, or atoms that share no variable");
+      if (engine.work() > MAX_WORK) {
+        throw tooLong();
       }
+      requireTime();
     }
   }
 
-  private void take(int send, Tuple tuple) {
-    if (plan.stages().getFirst().sends().get(send) instanceof Send.Answer answer) {
+  private void take(Period period, int send, Tuple tuple) {
+    Plan plan = period.plan;
+    if (plan.stages().getFirst().sends().get(send) instanceof Send.Answer answer
+        && period.tenure.includes(tuple.stamp())
+        && given.add(
+            new Identity(
+                plan.outputs().get(answer.output()).name(), ByteBuffer.wrap(tuple.values())))) {
       answerBytes +=
           tuple.values().length
               + tuple.need().nameBytes()

@@ -105,7 +105,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
 
   void list(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-    ProgramCalls.find(
+    ProgramCalls.findCurrent(
         session,
         program -> {
           Revisions revisions = session.ask(machines -> machines.catalog().current().revisions());
@@ -176,7 +176,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         ProgramCalls::refuse);
   }
 
-  private static void propose(
+  private void propose(
       Session<Tally> session,
       NewSource request,
       ObjectNode analysis,
@@ -200,7 +200,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                 409, "The program was replaced, but somebody has already removed it.");
           }
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
-          session.exchange().reply(200, body.put("start", StartJson.orNull(at)));
+          programs.replyWithPlans(
+              session.exchange(), 200, now, body.put("start", StartJson.orNull(at)));
         });
   }
 

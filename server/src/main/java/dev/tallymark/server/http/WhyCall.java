@@ -49,7 +49,7 @@ final class WhyCall {
                 "Send {\"relation\": NAME, \"row\": {COLUMN: VALUE, ...}}. The row may leave columns out.");
           }
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-          ProgramCalls.find(session, program -> start(session, program, body));
+          ProgramCalls.findCurrent(session, program -> start(session, program, body));
         });
   }
 

@@ -91,6 +91,7 @@ class ApiTest {
   private volatile boolean syncsHang;
   private volatile boolean fallsQuiet;
   private volatile boolean knowsTheCatalog;
+  private volatile boolean knownToBeRemoved;
   private volatile Health health = new Health.Serving();
   @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
@@ -142,6 +143,11 @@ class ApiTest {
     }
 
     private Runnable wake = () -> {};
+
+    @Override
+    public boolean isKnownToBeRemoved(Deployment program) {
+      return knownToBeRemoved;
+    }
 
     @Override
     public boolean isWhole() {
@@ -475,6 +481,7 @@ class ApiTest {
 
   @Test
   void oneAnalystsBodiesLeaveRoomForTheAdmins() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     int length = ProgramCalls.MAX_SOURCE_BYTES;
     String trial = request("POST /v1/drafts/trial", tokens.analyst(), 4 * length);
@@ -524,6 +531,7 @@ class ApiTest {
 
   @Test
   void aCallThatChangesSomethingRefusesAQueryParameterThatItDoesNotKnow() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     BufferedReader slip = call("PUT /v1/programs/q?strat=5", "x");
     assertThat(head(slip)).contains("400");
@@ -611,9 +619,27 @@ class ApiTest {
   }
 
   @Test
+  void withNoQuorumNothingIsDescribedThatMayHaveChanged() throws Exception {
+    serveTally();
+    for (String path : List.of("programs", "programs/p", "programs/p/versions", "statics/region")) {
+      assertThat(head(call("GET /v1/" + path, ""))).as(path).contains(" 503 ");
+    }
+    for (String kind : List.of("analysis", "estimate", "trial")) {
+      assertThat(head(call("POST /v1/drafts/" + kind, "{}"))).as(kind).contains(" 503 ");
+    }
+  }
+
+  @Test
+  void withNoQuorumAProgramThatOthersKnowToBeRemovedGivesNoAnswers() throws Exception {
+    knownToBeRemoved = true;
+    serveTally();
+    assertThat(head(call("GET /v1/programs/p/answers", ""))).contains(" 503 ");
+  }
+
+  @Test
   void withNoQuorumWhatIsKnownIsServedAndNothingIsDenied() throws Exception {
     serveTally();
-    assertThat(head(call("GET /v1/programs/p", ""))).contains("200 OK");
+    assertThat(head(call("GET /v1/programs/p/answers", ""))).contains("200 OK");
     for (String line :
         List.of(
             "GET /v1/programs/q",
@@ -636,6 +662,7 @@ class ApiTest {
   /** Otherwise nobody could remove the programs that keep their lane from catching up. */
   @Test
   void programsCanBeManagedWhileTheLanesCatchUp() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     health = new Health.NotServing("catching up with shard 0");
     knowsTheCatalog = true;

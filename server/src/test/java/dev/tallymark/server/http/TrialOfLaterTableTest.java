@@ -14,11 +14,11 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.server.Json;
-import dev.tallymark.server.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TrialOfLaterTableTest {
@@ -30,14 +30,11 @@ class TrialOfLaterTableTest {
                   .stream scan(depot: symbol owner, at: time clock)
                   .static region(name: symbol)"""))
           .orElseThrow();
-  private static final String REQUEST =
-      """
-      {"source": ".decl seen(name: symbol) .output seen seen(r) :- scan(_, _), region(r).",
-       "facts": {"scan": [{"depot": "d000", "at": 200}]}}""";
+  private static final String SEEN =
+      ".decl seen(name: symbol) .output seen seen(r) :- scan(_, _), region(r).";
 
   /** K36. */
   @Test
-  @KnownBug("reads the table in force")
   void aTrialReadsTheTableThatIsInForceAtItsFacts() {
     var genesis =
         new Genesis(
@@ -56,7 +53,20 @@ class TrialOfLaterTableTest {
     world.run(1_000);
     assertThat(genesis.statics().get(table.rows().name())).hasSize(1);
 
-    assertThat(trial(genesis)).as("a trial reads the table in force").contains("south");
+    assertThat(trial(genesis))
+        .as("a trial reads the table in force")
+        .contains("south")
+        .doesNotContain("north");
+    assertThat(trial(genesis, SEEN, 100)).contains("north").doesNotContain("south");
+    assertThat(trial(genesis, SEEN, 100, 101)).contains("north", "south");
+
+    // It becomes final under the later table, though its fact is earlier.
+    String quiet =
+        ".decl seen(name: symbol) .output seen seen(r) :- scan(_, t), !{ scan(_, u), t < u, u <= t + 50 }, region(r).";
+    assertThat(trial(genesis, quiet, 50)).contains("north").doesNotContain("south");
+    assertThat(trial(genesis, quiet, 51)).contains("south").doesNotContain("north");
+    assertThat(trial(genesis, ".output region")).contains("south").doesNotContain("north");
+    assertThat(genesis.knownStatics().newest("region")).containsExactlyElementsOf(rows("south"));
   }
 
   private static List<byte[]> rows(String region) {
@@ -64,6 +74,12 @@ class TrialOfLaterTableTest {
   }
 
   private static String trial(Genesis genesis) {
-    return new Drafts(genesis).trial(Json.MAPPER.readTree(REQUEST), () -> {});
+    return trial(genesis, SEEN, 200);
+  }
+
+  private static String trial(Genesis genesis, String source, long... times) {
+    var scans = LongStream.of(times).mapToObj(at -> Map.of("depot", "d000", "at", at)).toList();
+    return new Drafts(genesis)
+        .trial(Json.tree(Map.of("source", source, "facts", Map.of("scan", scans))), () -> {});
   }
 }

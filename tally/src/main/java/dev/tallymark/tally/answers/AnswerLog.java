@@ -207,7 +207,7 @@ final class AnswerLog {
 
   /** The most that {@link #highWater} can have been, with no fact or close after a time. */
   long highWaterFrom(long newest) {
-    return Math.max(newest, starts.heldThroughBy(Math.max(newest, clerk.presentTime())));
+    return Math.max(newest, starts.heldThroughBy(Math.max(newest, clerk.latestPresentTime())));
   }
 
   /** Gives the answers from tables alone whose versions have begun meanwhile. */

@@ -28,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -70,13 +71,14 @@ public final class Answers {
       Fleet fleet,
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended,
-      BiConsumer<Deployment, String> stopEverywhere) {
+      BiConsumer<Deployment, String> stopEverywhere,
+      Supplier<OptionalLong> sitesTime) {
     this.host = host;
     this.genesis = genesis;
     this.plans = plans;
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
-    clerk = new Clerk(host);
+    clerk = new Clerk(host, sitesTime);
     diskGuard =
         new DiskGuard(
             host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
@@ -163,6 +165,11 @@ public final class Answers {
   /** How far a program's subscribers can have come, with no fact or close after a time. */
   public long highWaterFrom(Deployment program, long newest) {
     return logOf(program).highWaterFrom(newest);
+  }
+
+  /** The later of this node's time of day and that of the sites. */
+  public long latestTimeOfDay() {
+    return clerk.latestTimeOfDay();
   }
 
   /** Whether this node may have answers or progress of a program that its log has yet to get. */

@@ -1,5 +1,10 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
+import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.analyzer.Compiler;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.Analysis;
@@ -70,6 +75,9 @@ public final class Ask {
   private final SortedMap<String, Integer> guesses;
   private final StartPoint covered;
   private final List<Relation> outputs;
+  /** The logs of the depots that gave no reply, and are known to have closed far enough. */
+  private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
+
   private long rememberedBytes;
   private Tenure period;
   private RunningQuestion run;
@@ -92,7 +100,7 @@ public final class Ask {
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
     caller.charge(
         caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of())));
-    through = end.orElseGet(() -> closedThrough(caller, streamsOf(analysis)));
+    through = end.orElseGet(() -> closedThrough(streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
     expiredThrough = start.isPresent() ? Time.NEVER : fleet.retention().expiredThrough();
@@ -155,6 +163,9 @@ public final class Ask {
     List<Tally.Answer> answers =
         batch.answers().stream().filter(it -> period.includes(it.stamp()) && isNew(it)).toList();
     if (batch.state() instanceof Question.Running) {
+      if (!answers.isEmpty()) {
+        awaitFences();
+      }
       requireSameTables();
       return new Question.Batch(answers, batch.state());
     }
@@ -177,9 +188,15 @@ public final class Ask {
       return;
     }
     requireConfirmed(caller);
+    awaitFences();
+  }
+
+  /** A fence that this node has not heard of yet will find the answers so far in its log. */
+  private void awaitFences() {
     long until = period.until();
-    if (!caller.<Boolean>await(
-        (node, done) -> node.tally().questions().awaitFences(statics, until, done))) {
+    if (!statics.isEmpty()
+        && !caller.<Boolean>await(
+            (node, done) -> node.tally().questions().awaitFences(statics, until, done))) {
       throw new QuestionFailed(
           QuestionFailed.Kind.UNAVAILABLE,
           "A static relation that the question reads is getting a new table. Ask again.");
@@ -222,6 +239,13 @@ public final class Ask {
   }
 
   private RunningQuestion run(Caller.Accepted plan) {
+    Compiler.Compiled compiled = plan.plan().compiled();
+    Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
+    List<String> needed =
+        switchedOff.entrySet().stream().filter(off -> !debt.isSettledBy(off.getKey(), off.getValue())).map(Map.Entry::getKey).toList();
+    if (!needed.isEmpty()) {
+      throw noReplyFrom(needed);
+    }
     return RunningQuestion.start(
         caller, QuestionName.ASK, source.text(), plan, OptionalLong.of(period.until()));
   }
@@ -251,7 +275,7 @@ public final class Ask {
     return (read.isEmpty() ? all : read).stream().map(schema::streamNumber).toList();
   }
 
-  private static long closedThrough(Caller caller, List<Integer> streams) {
+  private long closedThrough(List<Integer> streams) {
     for (int poll = 1; ; poll++) {
       DepotLogs logs = caller.pollDepots();
       Fleet fleet = caller.fleet();
@@ -265,23 +289,28 @@ public final class Ask {
       }
       long others = least;
       List<String> unknown =
-          logs.silent().stream().filter(depot -> !isClosedAhead(fleet, depot, others)).toList();
-      if (unknown.isEmpty()) {
-        return least;
+          logs.silent().stream().filter(depot -> closedAhead(fleet, depot, others).isEmpty()).toList();
+      if (unknown.isEmpty()) { logs.silent().forEach(depot -> switchedOff.put(depot, closedAhead(fleet, depot, others).orElseThrow()));
+return least;
       }
       if (poll == POLLS) {
-        throw new QuestionFailed(
-            QuestionFailed.Kind.UNAVAILABLE,
-            ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
-                    + " later, or give `through` to wait for them.")
-                .formatted(String.join(", ", unknown)));
+        throw noReplyFrom(unknown);
       }
     }
   }
 
-  /** Whether it may be switched off, and is known to have closed through that time before. */
-  private static boolean isClosedAhead(Fleet fleet, String depot, long time) {
-    return fleet.sites().get(depot) instanceof Site site
-        && site.status().closedAhead().filter(log -> log.through() >= time).isPresent();
+  private static QuestionFailed noReplyFrom(List<String> depots) {
+    return new QuestionFailed(
+        QuestionFailed.Kind.UNAVAILABLE,
+        ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
+                + " later, or give `through` to wait for them.")
+            .formatted(String.join(", ", depots)));
+  }
+
+  /** Its log, if it may be switched off, and is known to have closed through that time before. */
+  private static Optional<ClosedAhead> closedAhead(Fleet fleet, String depot, long time) {
+    return Optional.ofNullable(fleet.sites().get(depot))
+        .flatMap(site -> site.status().closedAhead())
+        .filter(log -> log.through() >= time);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -11,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
@@ -41,7 +43,10 @@ import java.util.stream.LongStream;
  *   <li>An {@link AnswerFence} goes into the catalog, and every tally node is asked again from
  *       behind it. Now no subscriber can pass the time. Half of the sites save the fence too, as
  *       {@link Witnesses} for a node that goes back to an old disk. For a table, the depots are
- *       asked again too, since questions leave no mark at the tally nodes.
+ *       asked again too, since questions that have ended leave no mark, and so are the nodes of
+ *       those that are open.
+ *   <li>The quorum is confirmed, and every tally node gives its final reply. Until then any node
+ *       may give the fence up, so the outcome can be in doubt only from here on.
  *   <li>One change of the catalog gives all the programs their runs and lifts the fence. It is
  *       refused if the fence has gone.
  * </ol>
@@ -69,6 +74,9 @@ final class Cutover {
   /** Every node replied a moment ago, and answers are being held back meanwhile. */
   private static final long FENCED_POLL_MILLIS = 3_000;
 
+  /** Bounds take no time to work out. */
+  private static final long BOUNDS_POLL_MILLIS = 1_000;
+
   private static final long KEEP_MILLIS = 250;
   private static final long RETRY_MILLIS = 100;
   private static final int MAX_ATTEMPTS = 8;
@@ -91,10 +99,16 @@ final class Cutover {
   /** How far the depots have closed, if they were asked. */
   private long closed = Time.NEVER;
 
-  /** The depots that have closed ahead at some time, and gave no reply. */
+  /** The depots that have left, or closed ahead at some time, and gave no reply. */
   private List<Site> silentAhead = List.of();
 
   private int attempts;
+
+  /** For each open question that may read the relation, how far its answers have come. */
+  private SortedMap<String, Long> questions = new TreeMap<>();
+
+  /** A node that is unsure how far subscribers had come may give a bound up to this time. */
+  private long bearable;
 
   /** Whether a change has been proposed behind the present fence. */
   private boolean proposed;
@@ -110,6 +124,7 @@ final class Cutover {
     planner = new RunPlanner(context.genesis);
     keeping = new Alarm(context.host.clock(), this::keepFence);
     fleet = catalog.current();
+    bearable = revision.at().orElse(Time.NEVER);
   }
 
   void start() {
@@ -137,7 +152,8 @@ final class Cutover {
           unaffected =
               findings.stream().filter(one -> !one.concerned).map(one -> one.program.id()).toList();
           if (objections.isEmpty()) {
-            pollDepots(() -> poll(Optional.empty(), this::begin));
+            pollDepots(
+                () -> poll(Optional.empty(), LogPoll.Vote.PROVISIONAL, POLL_MILLIS, this::begin));
           } else {
             finish(new ReplaceOutcome.CannotStart(objections));
           }
@@ -175,7 +191,8 @@ final class Cutover {
 
   private List<Site> sitesAhead() {
     return fleet.sites().values().stream()
-        .filter(site -> site.status().closedAhead().isPresent())
+        .filter(site -> !site.isWrittenOff())
+        .filter(site -> site.status().closedAhead().isPresent() || site.hasLeft())
         .toList();
   }
 
@@ -202,7 +219,8 @@ final class Cutover {
           Time.NEVER,
           (fence, replies) -> {
             long reached = highWater(replies).max().orElse(Time.NEVER);
-            long at = Math.max(revision.earliest(reached, programs, fleet), past.seen());
+            long seen = questions.values().stream().reduce(past.seen(), Math::max);
+            long at = Math.max(revision.earliest(reached, programs, fleet), seen);
             plan(replies, at, schedules -> commit(fence, at, schedules));
           });
     }
@@ -213,7 +231,8 @@ final class Cutover {
   }
 
   /** Goes on only if every node has replied, and none has passed the time. */
-  private void poll(Optional<AnswerFence> fence, Consumer<LogPoll.Replies> then) {
+  private void poll(
+      Optional<AnswerFence> fence, LogPoll.Vote vote, long millis, Consumer<LogPoll.Replies> then) {
     if (programs.isEmpty()) {
       then.accept(new LogPoll.Replies(Collections.emptySortedMap(), List.of(), List.of()));
       return;
@@ -221,7 +240,9 @@ final class Cutover {
     context.poll.ask(
         origins(),
         fence,
-        fence.isPresent() ? FENCED_POLL_MILLIS : POLL_MILLIS,
+        vote,
+        bearable,
+        millis,
         replies -> {
           var passed = new TreeMap<String, Long>();
           long[] reached = highWater(replies).toArray();
@@ -238,7 +259,18 @@ final class Cutover {
           } else if (!replies.silent().isEmpty()) {
             finish(new ReplaceOutcome.Silent(replies.silent()));
           } else if (!replies.unsure().isEmpty()) {
-            finish(new ReplaceOutcome.Unsure());
+            if (fence.isEmpty() && revision.at().isEmpty() && bearable == Time.NEVER) {
+              // Some program does not catch up. A slightly later time is better than no change.
+              long progress =
+                  IntStream.range(0, programs.size())
+                      .mapToLong(i -> progress(replies, i))
+                      .min()
+                      .orElseThrow();
+              bearable = latestToChoose(progress);
+              poll(fence, vote, BOUNDS_POLL_MILLIS, then);
+            } else {
+              finish(new ReplaceOutcome.Unsure());
+            }
           } else {
             then.accept(replies);
           }
@@ -250,13 +282,24 @@ final class Cutover {
     var ahead = new TreeMap<String, Long>();
     long[] reached = highWater(replies).toArray();
     for (int i = 0; i < reached.length && revision.at().isEmpty(); i++) {
-      long progress = replies.of(i, LogMark::progress).max().orElse(Time.NEVER);
-      long present = Math.max(Math.max(progress, closed), context.host.clock().wallMillis());
-      if (reached[i] > present && reached[i] - present > MAX_AHEAD_MILLIS) {
+      if (isFarAhead(reached[i], progress(replies, i))) {
         ahead.put(programs.get(i).name(), reached[i]);
       }
     }
     return ahead;
+  }
+
+  private boolean isFarAhead(long time, long progress) {
+    return time > latestToChoose(progress);
+  }
+
+  private long latestToChoose(long progress) {
+    long present = Math.max(Math.max(progress, closed), context.host.clock().wallMillis());
+    return Math.min(present, LookBack.LAST_CLOCK) + MAX_AHEAD_MILLIS;
+  }
+
+  private static long progress(LogPoll.Replies replies, int program) {
+    return replies.of(program, LogMark::progress).max().orElse(Time.NEVER);
   }
 
   private void plan(LogPoll.Replies replies, long at, Consumer<List<Change.Schedule>> then) {
@@ -308,20 +351,26 @@ final class Cutover {
     if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft))) {
       return new Outlook(verdict, List.of());
     }
-    long owedFrom =
+    List<Debt> debts =
         draft.versionRuns().stream()
             .filter(run -> run.id() == Deployment.NO_ID)
-            .mapToLong(run -> SwitchedOffDepots.owedFrom(Planned.of(run, context.genesis)))
-            .min()
-            .orElse(Time.FOR_EVER);
-    Predicate<ClosedAhead> awaited =
-        log -> log.through() > subject.covered() && log.latestFact() >= owedFrom;
+            .map(run -> Debt.of(Planned.of(run, context.genesis).plan(), run.since()))
+            .toList();
     return new Outlook(
         verdict,
         off.stream()
-            .filter(site -> site.status().closedAhead().filter(awaited).isPresent())
+            .filter(site -> debts.stream().anyMatch(debt -> isAwaited(site, debt, subject.covered())))
             .map(Site::depot)
             .toList());
+  }
+
+  /** Of a depot that left under an earlier build, the catalog may have no log to go by. */
+  private static boolean isAwaited(Site site, Debt debt, long covered) {
+    return site.status()
+        .closedAhead()
+        .filter(log -> !site.hasLeft() || log.through() == Time.FOR_EVER)
+        .map(log -> log.through() > covered && !debt.isSettledBy(site.depot(), log))
+        .orElse(true);
   }
 
   private void fence(long limit, BiConsumer<AnswerFence, LogPoll.Replies> then) {
@@ -339,7 +388,7 @@ final class Cutover {
               confirm.run();
             } else {
               // A question may have ended since the depots were asked. None ends behind the fence.
-              readCloses(sitesAhead(), confirm);
+              pollQuestions(fence.get(), () -> readCloses(sitesAhead(), confirm));
             }
           } else if (outcome == Catalog.Outcome.UNKNOWN) {
             finish(new ReplaceOutcome.Unknown());
@@ -349,19 +398,92 @@ final class Cutover {
         });
   }
 
+  /** A question hands on no answer while its node knows of the fence, so these marks stay true. */
+  private void pollQuestions(AnswerFence fence, Runnable then) {
+    List<Deployment> open =
+        QuestionName.among(catalog.current()).stream()
+            .filter(one -> QuestionName.account(one.name()).equals(QuestionName.ASK))
+            .filter(one -> one.source().contains(revision.relation()))
+            .toList();
+    List<String> nodes =
+        open.stream()
+            .flatMap(one -> QuestionName.parse(one.name()).stream())
+            .map(QuestionName::node)
+            .distinct()
+            .toList();
+    questions = new TreeMap<>();
+    if (open.isEmpty()) {
+      then.run();
+      return;
+    }
+    context.poll.askLogs(
+        nodes,
+        open.stream().map(Deployment::origin).toList(),
+        fence.id(),
+        FENCED_POLL_MILLIS,
+        replies -> {
+          for (int i = 0; i < open.size(); i++) {
+            long reached = replies.of(i, LogMark::highWater).max().orElse(Time.NEVER);
+            questions.put(
+                open.get(i).name(), Math.min(reached, open.get(i).startPoint().scope().until()));
+          }
+          if (replies.silent().isEmpty()) {
+            then.run();
+          } else {
+            finish(new ReplaceOutcome.Silent(replies.silent()));
+          }
+        });
+  }
+
   private void confirm(AnswerFence fence, BiConsumer<AnswerFence, LogPoll.Replies> then) {
     poll(
         Optional.of(fence),
+        LogPoll.Vote.PROVISIONAL,
+        FENCED_POLL_MILLIS,
         replies -> {
+          var passed = new TreeMap<>(questions);
+          passed.values().removeIf(time -> time <= revision.at().orElse(LookBack.LAST_CLOCK));
+          var ahead = new TreeMap<>(questions);
+          ahead
+              .values()
+              .removeIf(time -> revision.at().isPresent() || !isFarAhead(time, Time.NEVER));
           if (isInClosedPast()) {
             finish(new ReplaceOutcome.Closed(past.closed()));
+          } else if (!passed.isEmpty()) {
+            finish(new ReplaceOutcome.TooLate(passed));
+          } else if (!ahead.isEmpty()) {
+            finish(new ReplaceOutcome.FarAhead(ahead));
           } else {
             awaitSites(programs.isEmpty() ? 0 : fence.id(), () -> then.accept(fence, replies));
           }
         });
   }
 
+  /** Whatever was lost while the change was prepared, it is given up here with no doubt. */
   private void commit(AnswerFence fence, long at, List<Change.Schedule> schedules) {
+    catalog.refresh(
+        fresh -> {
+          if (!fresh) {
+            finish(new ReplaceOutcome.Unknown());
+          } else if (catalog.current().revisions().fenceWith(fence.token()).isEmpty()) {
+            retry();
+          } else {
+            poll(
+                Optional.of(fence),
+                LogPoll.Vote.FINAL,
+                FENCED_POLL_MILLIS,
+                replies -> {
+                  if (highWater(replies).allMatch(reached -> reached <= at)) {
+                    propose(fence, at, schedules);
+                  } else {
+                    retry();
+                  }
+                });
+          }
+        });
+  }
+
+  private void propose(AnswerFence fence, long at, List<Change.Schedule> schedules) {
     proposed = true;
     catalog.propose(
         new Change.ScheduleRuns(

@@ -25,8 +25,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -46,6 +46,41 @@ final class LogPoll {
       SortedMap<String, List<LogMark>> byNode, List<String> silent, List<String> unsure) {
     LongStream of(int index, ToLongFunction<LogMark> part) {
       return byNode.values().stream().mapToLong(marks -> part.applyAsLong(marks.get(index)));
+    }
+  }
+
+  /** How much a reply behind a fence commits its node to. */
+  enum Vote {
+    /** The node may still give the fence up, if its owner falls silent. */
+    PROVISIONAL,
+    /** The change may be proposed on the strength of it, so only its outcome ends the fence. */
+    FINAL
+  }
+
+  /**
+   * @param highWater false if only what the logs show is wanted
+   * @param bearable a node that knows only a bound for what it has forgotten may give that bound,
+   *     if it is no later than this
+   */
+  private record Question(
+      long version, long fence, List<Long> origins, boolean highWater, Vote vote, long bearable) {
+    void write(Out out) {
+      out.natural(version)
+          .natural(fence)
+          .list(origins, (origin, o) -> o.natural(origin))
+          .flag(highWater)
+          .flag(vote == Vote.PROVISIONAL)
+          .signed(bearable);
+    }
+
+    static Question read(In in) {
+      return new Question(
+          in.natural(),
+          in.natural(),
+          in.list(In::natural),
+          !in.hasMore() || in.flag(),
+          in.hasMore() && in.flag() ? Vote.PROVISIONAL : Vote.FINAL,
+          in.hasMore() ? in.signed() : Time.NEVER);
     }
   }
 
@@ -73,7 +108,7 @@ final class LogPoll {
   private final Catalog catalog;
   private final Answers answers;
   private final Predicate<Lane> hasCaughtUp;
-  private final Function<Deployment, OptionalLong> unknownHighWater;
+  private final BiFunction<Deployment, Long, OptionalLong> unknownHighWater;
   private final Map<Long, Poll> open = new HashMap<>();
   private final Alarm look;
 
@@ -86,12 +121,18 @@ final class LogPoll {
    */
   private final Set<Long> vouched = new HashSet<>();
 
+  /** The ids of the fences that have had this node's {@link Vote#FINAL} reply. */
+  private final Set<Long> bound = new HashSet<>();
+
+  /** The ids of the fences that this node has given up by itself, and will never confirm. */
+  private final Set<Long> withdrawn = new HashSet<>();
+
   LogPoll(
       Host host,
       Catalog catalog,
       Answers answers,
       Predicate<Lane> hasCaughtUp,
-      Function<Deployment, OptionalLong> unknownHighWater) {
+      BiFunction<Deployment, Long, OptionalLong> unknownHighWater) {
     this.unknownHighWater = unknownHighWater;
     this.host = host;
     this.catalog = catalog;
@@ -105,7 +146,8 @@ final class LogPoll {
   void follow(Fleet fleet) {
     Collection<AnswerFence> fences = fleet.revisions().fences().values();
     heardAt.keySet().retainAll(fences.stream().map(AnswerFence::token).toList());
-    vouched.retainAll(fences.stream().map(AnswerFence::id).toList());
+    List<Long> ids = fences.stream().map(AnswerFence::id).toList();
+    List.of(vouched, bound, withdrawn).forEach(some -> some.retainAll(ids));
     for (AnswerFence fence : fences) {
       if (heardAt.putIfAbsent(fence.token(), now()) == null
           && hasCaughtUpWith(fence.origins(), fleet)) {
@@ -116,35 +158,45 @@ final class LogPoll {
   }
 
   /** Calls back once all have replied, or after so long. Each reply comes after a sync. */
-  void ask(List<Long> origins, Optional<AnswerFence> behind, long millis, Consumer<Replies> done) {
-    ask(origins, behind, true, millis, done);
+  void ask(
+      List<Long> origins,
+      Optional<AnswerFence> behind,
+      Vote vote,
+      long bearable,
+      long millis,
+      Consumer<Replies> done) {
+    long fence = behind.map(AnswerFence::id).orElse(NO_FENCE);
+    Fleet fleet = catalog.current();
+    ask(
+        fleet.tallies(),
+        new Question(fleet.version(), fence, origins, true, vote, bearable),
+        millis,
+        done);
   }
 
   /** The same, but only the progress in the replies means anything. */
   void askProgress(List<Long> origins, long millis, Consumer<Replies> done) {
-    ask(origins, Optional.empty(), false, millis, done);
+    askLogs(catalog.current().tallies(), origins, NO_FENCE, millis, done);
   }
 
-  private void ask(
-      List<Long> origins,
-      Optional<AnswerFence> behind,
-      boolean highWater,
-      long millis,
-      Consumer<Replies> done) {
+  /** Asks these nodes what their logs show, and not what they may have shown in earlier lives. */
+  void askLogs(
+      List<String> nodes, List<Long> origins, long fence, long millis, Consumer<Replies> done) {
+    long version = catalog.current().version();
+    ask(
+        nodes,
+        new Question(version, fence, origins, false, Vote.PROVISIONAL, Time.NEVER),
+        millis,
+        done);
+  }
+
+  private void ask(List<String> nodes, Question question, long millis, Consumer<Replies> done) {
     long name = host.random().nextLong();
-    byte[] question =
-        start(Kind.QUESTION, name)
-            .natural(catalog.current().version())
-            .natural(behind.map(AnswerFence::id).orElse(NO_FENCE))
-            .list(origins, (origin, out) -> out.natural(origin))
-            .flag(highWater)
-            .toBytes();
+    Out body = start(Kind.QUESTION, name);
+    question.write(body);
     // Behind a fence, no node can make up for what it has forgotten.
-    boolean waits = highWater && behind.isEmpty();
-    open.put(
-        name,
-        new Poll(
-            question, catalog.current().tallies(), new TreeMap<>(), new TreeSet<>(), waits, done));
+    boolean waits = question.highWater && question.fence == NO_FENCE;
+    open.put(name, new Poll(body.toBytes(), nodes, new TreeMap<>(), new TreeSet<>(), waits, done));
     askAgain(name, now() + millis);
   }
 
@@ -181,14 +233,7 @@ final class LogPoll {
     Kind kind = in.constant(Kind.values());
     long name = in.fixed();
     switch (kind) {
-      case QUESTION ->
-          reply(
-              from,
-              name,
-              in.natural(),
-              in.natural(),
-              in.list(In::natural),
-              !in.hasMore() || in.flag());
+      case QUESTION -> reply(from, name, Question.read(in));
       case FENCE_IN_USE -> heardAt.replace(name, now());
       case FENCE_ABANDONED -> answers.abandonFence(name);
       case REPLY -> {
@@ -208,17 +253,24 @@ final class LogPoll {
   }
 
   /** The sync also makes the fence durable here, so it holds across a restart. */
-  private void reply(
-      String to, long name, long version, long fence, List<Long> origins, boolean highWater) {
+  private void reply(String to, long name, Question asked) {
+    long version = asked.version;
+    long fence = asked.fence;
+    List<Long> origins = asked.origins;
     Fleet fleet = catalog.current();
     // It must know of every node that the asker knows to be removed, since those are not asked.
     if (fleet.version() >= version
         && (fence == NO_FENCE ? hasCaughtUpWith(origins, fleet) : vouched.contains(fence))) {
+      if (fence != NO_FENCE && asked.vote == Vote.FINAL) {
+        bound.add(fence);
+      }
       var wanted = new HashSet<>(origins);
       var unknown = new HashMap<Long, OptionalLong>();
       fleet.programs().values().stream()
-          .filter(program -> highWater && wanted.contains(program.origin()))
-          .forEach(program -> unknown.put(program.origin(), unknownHighWater.apply(program)));
+          .filter(program -> asked.highWater && wanted.contains(program.origin()))
+          .forEach(
+              program ->
+                  unknown.put(program.origin(), unknownHighWater.apply(program, asked.bearable)));
       boolean sure = unknown.values().stream().allMatch(OptionalLong::isPresent);
       answers.saveMarks(
           origins,
@@ -245,14 +297,28 @@ final class LogPoll {
   }
 
   private void liftOrphans() {
-    for (long token : List.copyOf(heardAt.keySet())) {
+    for (AnswerFence fence : catalog.current().revisions().fences().values()) {
+      long token = fence.token();
       if (now() - heardAt.getOrDefault(token, now()) > ORPHAN_MILLIS) {
         catalog.propose(new Change.LiftFence(token), _ -> {});
+        withdrawUnlessBound(fence);
       }
-      if (answers.isAbandoned(token)) {
+      if (answers.isAbandoned(token) && !withdrawn.contains(fence.id())) {
         abandon(token);
       }
       look.within(LOOK_MILLIS);
+    }
+  }
+
+  /**
+   * No change is proposed without this node's final reply, so until it has given one it needs no
+   * quorum to go on. It tells nobody: the others may rely on its word only for as long as it
+   * remembers this.
+   */
+  private void withdrawUnlessBound(AnswerFence fence) {
+    if (!bound.contains(fence.id()) && vouched.remove(fence.id())) {
+      withdrawn.add(fence.id());
+      answers.abandonFence(fence.token());
     }
   }
 

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,7 +47,7 @@ public final class Replacements {
   /**
    * @param hasCaughtUp whether this node has caught up with a lane since it started
    * @param unknownHighWater how far subscribers of a program may have come, beyond what its log
-   *     here shows, if that is known
+   *     here shows, if that is known or has a bound that is no later than the given time
    */
   public Replacements(
       Host host,
@@ -57,7 +57,7 @@ public final class Replacements {
       Witnesses witnesses,
       Consumer<Consumer<DepotLogs>> depots,
       Predicate<Lane> hasCaughtUp,
-      Function<Deployment, OptionalLong> unknownHighWater) {
+      BiFunction<Deployment, Long, OptionalLong> unknownHighWater) {
     this.catalog = catalog;
     var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
     context =

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ public final class Witnesses {
   private final Map<Long, BiConsumer<String, RevisionReport>> rounds = new HashMap<>();
   private boolean sure;
 
+  /** The report with the newest copy of the catalog that this node heard while it had no quorum. */
+  private Optional<RevisionReport> newest = Optional.empty();
+
   public Witnesses(Host host, Catalog catalog) {
     this.host = host;
     this.catalog = catalog;
@@ -51,6 +55,15 @@ public final class Witnesses {
     return sure;
   }
 
+  /** Whether another node's copy is newer than this one's, and no longer has the program. */
+  public boolean haveSeenRemoved(long origin) {
+    return newest
+        .filter(report -> report.version() > catalog.current().version())
+        .flatMap(RevisionReport::origins)
+        .filter(origins -> !origins.has(origin))
+        .isPresent();
+  }
+
   /** A quorum has confirmed this node's copy of the catalog. */
   public void confirm() {
     sure = true;
@@ -60,7 +73,15 @@ public final class Witnesses {
   public void inquire(Runnable then) {
     long name = host.random().nextLong();
     var reports = new HashMap<String, RevisionReport>();
-    rounds.put(name, reports::put);
+    rounds.put(
+        name,
+        (from, report) -> {
+          reports.put(from, report);
+          if (report.origins().isPresent()
+              && report.version() > newest.map(RevisionReport::version).orElse(0L)) {
+            newest = Optional.of(report);
+          }
+        });
     inquire(name, reports, then);
   }
 
@@ -93,7 +114,7 @@ public final class Witnesses {
       sites.stream()
           .flatMap(Witnesses::members)
           .filter(node -> !saved.contains(node))
-          .forEach(node -> ask(node, name));
+          .forEach(node -> ask(node, name, false));
       host.clock().after(FENCE_ROUND_MILLIS, () -> askSites(name, sites, saved, left - 1, finish));
     }
   }
@@ -114,7 +135,7 @@ public final class Witnesses {
       List<String> tallies = catalog.current().tallies();
       Stream.concat(tallies.stream(), openSites().stream().flatMap(Witnesses::members))
           .filter(node -> tallies.contains(node) || !reports.containsKey(node))
-          .forEach(node -> ask(node, name));
+          .forEach(node -> ask(node, name, true));
       host.clock().after(START_ROUND_MILLIS, () -> inquire(name, reports, then));
     }
   }
@@ -133,8 +154,8 @@ public final class Witnesses {
         && reports.values().stream().allMatch(one -> one.lastRevision() <= fleet.version());
   }
 
-  private void ask(String node, long name) {
-    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name));
+  private void ask(String node, long name, boolean withOrigins) {
+    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name, withOrigins));
   }
 
   private List<Site> openSites() {

@@ -1,5 +1,13 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Plan;
+import java.util.ArrayList;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.function.Predicate.not;
 
 import dev.tallymark.analyzer.plan.Stage;
@@ -31,16 +39,36 @@ import java.util.stream.Stream;
  *
  * <p>A program that is added while such a depot is off cannot be sent its log. But if the program
  * reads only facts that are later than all in that log, and the depot sends it nothing without a
- * fact, then the log owes it nothing. It is as good as sealed to the end of that log.
+ * fact, then the log owes it nothing. So too if it reads only the facts of other depots, by name. It is as good as sealed to the end of that log.
  */
 public final class SwitchedOffDepots {
+  /**
+   * Which logs may have something for a program.
+   *
+   * @param since a log with only earlier facts has nothing
+   * @param depots present if no other depot's log has anything
+   */
+  public record Debt(long since, Optional<Set<String>> depots) {
+    private static final Debt OF_ALL = new Debt(Time.NEVER, Optional.empty());
+
+    public static Debt of(Plan plan, long since) {
+      Stage stage = plan.stages().getFirst();
+      return sendsOnlyForFacts(stage) ? new Debt(since, onlySenders(stage)) : OF_ALL;
+    }
+
+    public boolean mayBeAt(String depot) {
+      return depots.map(named -> named.contains(depot)).orElse(true);
+    }
+
+    public boolean isSettledBy(String depot, ClosedAhead log) {
+      return log.latestFact() < since || !mayBeAt(depot);
+    }
+  }
+
   private final Function<Deployment, Planned> plans;
   private final SortedMap<String, ClosedAhead> logs = new TreeMap<>();
 
-  /**
-   * For the programs that have been asked about: no log with only earlier facts owes them anything.
-   */
-  private final Map<Long, Long> sinceById = new HashMap<>();
+  /** For the programs that have been asked about. */ private final Map<Long, Debt> debtById = new HashMap<>();
 
   private final Map<Long, Deployment> programs = new HashMap<>();
 
@@ -56,7 +84,7 @@ public final class SwitchedOffDepots {
     if (!logs.isEmpty()) {
       programs.clear();
       fleet.restartable().forEach(program -> programs.put(program.id(), program));
-      sinceById.keySet().retainAll(programs.keySet());
+      debtById.keySet().retainAll(programs.keySet());
     }
   }
 
@@ -76,24 +104,21 @@ public final class SwitchedOffDepots {
     if (logs.isEmpty()) {
       return cuts;
     }
-    var made = new IdentityHashMap<Cut, Map<Long, Optional<Cut>>>();
+    var made = new IdentityHashMap<Cut, Map<Debt, Optional<Cut>>>();
     return cuts.with(
         cuts.listed(),
         program -> {
           Cut cut = cuts.of(program);
           return made.computeIfAbsent(cut, _ -> new HashMap<>())
               .computeIfAbsent(
-                  since(program),
-                  since -> Optional.of(raise(cut, since)).filter(not(cuts.usual()::equals)))
+                  debt(program), debt -> Optional.of(raise(cut, debt)).filter(not(cuts.usual()::equals)))
               .orElse(null);
         });
   }
 
-  private long since(long id) {
+  private Debt debt(long id) {
     if (!(programs.get(id) instanceof Deployment program)) {
-      return Time.NEVER;
-    }
-    return sinceById.computeIfAbsent(id, _ -> owedFrom(plans.apply(program)));
+      return Debt.OF_ALL; } return debtById.computeIfAbsent(id, _ -> Debt.of(plans.apply(program).plan(), program.since()));
   }
 
   /** The part of a log with only earlier facts owes the program nothing. */
@@ -103,11 +128,11 @@ public final class SwitchedOffDepots {
         : Time.NEVER;
   }
 
-  private Cut raise(Cut cut, long since) {
+  private Cut raise(Cut cut, Debt debt) {
     var owingNothing = new HashMap<String, ClosedAhead>();
     logs.forEach(
         (depot, log) -> {
-          if (log.latestFact() < since) {
+          if (debt.isSettledBy(depot, log)) {
             owingNothing.put(depot, log);
           }
         });
@@ -143,13 +168,57 @@ public final class SwitchedOffDepots {
         withoutFacts.add(relation.name());
       }
     }
-    for (int before = -1; before != withoutFacts.size(); ) {
-      before = withoutFacts.size();
-      steps.stream()
-          .filter(step -> driversOf(step).allMatch(withoutFacts::contains))
-          .forEach(step -> withoutFacts.add(step.head().relation()));
-    }
+    addDerivable(steps, withoutFacts);
     return stage.sends().stream().noneMatch(send -> withoutFacts.contains(send.relation()));
+  }
+
+  /** The depots that the stage names as owners, if it can send nothing at any other. */
+  static Optional<Set<String>> onlySenders(Stage stage) {
+    var owners = new HashMap<String, Integer>();
+    var elsewhere = new HashSet<String>();
+    List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
+    for (Table table : stage.tables()) {
+      Relation relation = table.relation();
+      if (relation.kind() instanceof Relation.Stream && relation.indexOf(Column.Role.OWNER) >= 0) {
+        owners.put(relation.name(), relation.indexOf(Column.Role.OWNER));
+      }
+      if (relation.kind() instanceof Relation.Stream || steps.stream().noneMatch(step -> step.head().relation().equals(relation.name()))) {
+        elsewhere.add(relation.name());
+      }
+    }
+    var named = new TreeSet<String>();
+    var unnamed = new ArrayList<Step>();
+    for (Step step : steps) {
+      List<String> depots = ownersNamedBy(step, owners);
+      named.addAll(depots);
+      if (depots.isEmpty()) {
+        unnamed.add(step);
+      }
+    }
+    addDerivable(unnamed, elsewhere);
+    return Optional.<Set<String>>of(named).filter(_ -> stage.sends().stream().map(Send::relation).noneMatch(elsewhere::contains));
+  }
+
+  private static List<String> ownersNamedBy(Step step, Map<String, Integer> owners) {
+    var named = new ArrayList<String>();
+    for (Literal literal : step instanceof Step.Join join ? join.body() : List.<Literal>of()) {
+      if (literal instanceof Atom atom
+          && owners.get(atom.relation()) instanceof Integer column
+          && atom.arguments().get(column) instanceof Term.Symbol depot) {
+        named.add(depot.value());
+      }
+    }
+    return named;
+  }
+
+  /** Adds each relation that these steps can give a row, if those that are there have some. */
+  private static void addDerivable(List<Step> steps, Set<String> relations) {
+    for (int before = -1; before != relations.size(); ) {
+      before = relations.size();
+      steps.stream()
+          .filter(step -> driversOf(step).allMatch(relations::contains))
+          .forEach(step -> relations.add(step.head().relation()));
+    }
   }
 
   /** The relations that must each have a row, for the step to derive anything. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -32,6 +33,9 @@ public final class SiteReports {
   /** When each node last said that it lacks the blinding key. */
   private final Map<String, Long> wrongKeys = new HashMap<>();
 
+  /** What turns the steady clock into {@link #timeOfDay}. Each report makes it stale. */
+  private OptionalLong sitesAheadOfSteady = OptionalLong.empty();
+
   public SiteReports(Host host, Catalog catalog) {
     this.host = host;
     this.catalog = catalog;
@@ -45,6 +49,22 @@ public final class SiteReports {
     return catalog.current().sites().values().stream()
         .flatMap(site -> troubleAt(site).stream())
         .toList();
+  }
+
+  /**
+   * The time of day that at least half of the sites have reached, of those that have been heard.
+   */
+  public OptionalLong timeOfDay() {
+    long now = host.clock().steadyMillis();
+    if (sitesAheadOfSteady.isEmpty() && !heard.isEmpty()) {
+      long[] offsets =
+          heard.values().stream()
+              .mapToLong(last -> last.report.wallMillis() - last.steadyMillis)
+              .sorted()
+              .toArray();
+      sitesAheadOfSteady = OptionalLong.of(offsets[offsets.length / 2]);
+    }
+    return sitesAheadOfSteady.stream().map(offset -> now + offset).findFirst();
   }
 
   /** The last report of each depot that this node has heard from since it started. */
@@ -66,6 +86,7 @@ public final class SiteReports {
         && site.nodes().contains(from)) {
       long now = host.clock().wallMillis();
       heard.put(site.depot(), new Heard(report, host.clock().steadyMillis(), now));
+      sitesAheadOfSteady = OptionalLong.empty();
       if (report.wantsTime()) {
         host.network().send(from, Topic.SITE, SiteReport.encodeTime(now));
       }
