@@ -1,17 +1,17 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.Topic;
-import java.util.List;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -25,12 +25,15 @@ class ChangesAfterRestartTest {
   private final Deployment program = admin.deploy("hit", hits("arrive"));
 
   /** It was on again, and may have given the restarted node an answer that no other has. */
-  @Test void aDepotThatWentOnAfterItsCloseAheadIsWaitedForOnce() { fleet.close(2 * HOUR, "d000", "d001");
-  fleet.closeAhead(200 * HOUR, "d002");
-  fleet.scan("late", "d002", 250 * HOUR, "arrive");
-  fleet.settle();
-  assertThat(admin.rowsAt("t0", program)).containsExactly("late v1");
-  switchOff(); restart();
+  @Test
+  void aDepotThatWentOnAfterItsCloseAheadIsWaitedForOnce() {
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.closeAhead(200 * HOUR, "d002");
+    fleet.scan("late", "d002", 250 * HOUR, "arrive");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("late v1");
+    switchOff();
+    restart();
     assertThat(admin.replace(program, hits("depart"), 300 * HOUR))
         .isEqualTo(new ReplaceOutcome.Unsure());
 
@@ -42,7 +45,6 @@ class ChangesAfterRestartTest {
         .isEqualTo(done(300 * HOUR, "hit"));
   }
 
-  
   @Test
   void aDepotOnHolidayIsNotWaitedFor() {
     goOnHoliday(200 * HOUR);
@@ -110,7 +112,8 @@ class ChangesAfterRestartTest {
     fleet.close(Time.FOR_EVER, "d002");
     fleet.settle();
     switchOff();
-    assertThat(admin.replace(program, hits("depart"))).isEqualTo(new ReplaceOutcome.SwitchedOff(List.of("d002")));
+    assertThat(admin.replace(program, hits("depart")))
+        .isEqualTo(new ReplaceOutcome.SwitchedOff(List.of("d002")));
   }
 
   @Test
@@ -126,11 +129,13 @@ class ChangesAfterRestartTest {
     blinded.tally("t1").start();
     blinded.world.run(30_000);
 
-    assertThat(reviser.replace(stalled, hits("depart"), 2 * HOUR)).isEqualTo(new ReplaceOutcome.Unsure());
+    assertThat(reviser.replace(stalled, hits("depart"), 2 * HOUR))
+        .isEqualTo(new ReplaceOutcome.Unsure());
     assertThat(reviser.replace(stalled, hits("depart"))).isEqualTo(done(3 * HOUR, "hit"));
   }
 
-  @Test void aDepotThatHasRetiredIsNotWaitedFor() {
+  @Test
+  void aDepotThatHasRetiredIsNotWaitedFor() {
     goOnHoliday(Time.FOR_EVER);
     restart();
 

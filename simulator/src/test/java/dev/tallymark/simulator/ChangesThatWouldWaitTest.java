@@ -1,10 +1,10 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.Topic;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
@@ -37,7 +37,9 @@ class ChangesThatWouldWaitTest {
     assertThat(outcome).containsExactly(new ReplaceOutcome.Silent(List.of("t1")));
   }
 
-  /** N14. */ @Test void aQuorumThatIsLostWhileAChangeIsPreparedHoldsNothing() {
+  /** N14. */
+  @Test
+  void aQuorumThatIsLostWhileAChangeIsPreparedHoldsNothing() {
     Deployment program = admin.deploy("hit", hits("arrive"));
     admin.begin(program, hits("depart"), OptionalLong.empty());
     fleet.world.runUntil(
@@ -69,7 +71,25 @@ class ChangesThatWouldWaitTest {
     fleet.scan("C", "d000", 300, "depart");
     fleet.close(400, "d000", "d001");
     fleet.world.run(30_000);
-    assertThat(admin.rowsAt("t1", program)).startsWith("A v1").isEqualTo(admin.rowsAt("t0", program));
+    assertThat(admin.rowsAt("t1", program))
+        .startsWith("A v1")
+        .isEqualTo(admin.rowsAt("t0", program));
+  }
+
+  @Test
+  void aFinalReplyBindsNoNodeOnceTheOwnerHasGivenUp() {
+    Deployment program = admin.deploy("hit", hits("arrive"));
+    List<ReplaceOutcome> outcome = admin.begin(program, hits("depart"), OptionalLong.empty());
+    fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 5_000);
+    Runnable hear = fleet.world.network().lose(one -> one.topic() == Topic.REVISIONS);
+    fleet.world.run(1_000);
+    fleet.tally("t1").pause();
+    hear.run();
+    fleet.world.run(1_000);
+    fleet.catalog.setDown(true);
+
+    expectItGoesOn(program);
+    assertThat(outcome).containsExactly(new ReplaceOutcome.Silent(List.of("t1")));
   }
 
   @Test
@@ -97,7 +117,26 @@ class ChangesThatWouldWaitTest {
     assertThat(admin.progressAt("t0", program)).as("it goes on without a quorum").isEqualTo(200);
   }
 
-  /** N6. */ @Test void anAnswerOfTheFarFutureIsNamed() {
+  @Test
+  void aChangeWithNoTimeIsNotPutOffByTheSameOneThatIsScheduled() {
+    Deployment program = admin.deploy("hit", hits("arrive"));
+    fleet.close(500, "d000", "d001");
+    admin.replace(program, hits("depart"), HOUR);
+    admin.putRegion("north", HOUR);
+
+    assertThat(admin.replace(program, hits("depart"))).isEqualTo(done(500, "hit"));
+    assertThat(admin.putRegion("north")).isEqualTo(done(500));
+
+    fleet.close(900, "d000", "d001");
+    long version = fleet.catalog.fleet().version();
+    assertThat(admin.replace(program, hits("depart"))).isEqualTo(done(500, "hit"));
+    assertThat(admin.putRegion("north")).isEqualTo(done(500));
+    assertThat(fleet.catalog.fleet().version()).isEqualTo(version);
+  }
+
+  /** N6. */
+  @Test
+  void anAnswerOfTheFarFutureIsNamed() {
     Deployment program = admin.deploy("hit", hits("arrive"));
     long future = fleet.world.wallMillis() + 12 * HOUR;
     fleet.scan("A", "d000", future, "arrive");
@@ -157,8 +196,10 @@ class ChangesThatWouldWaitTest {
   }
 
   private void makeAChangeThatT0DoesNotHearOf(Deployment program) {
-    List<ReplaceOutcome> outcome = new Reviser(fleet, "t1").begin(program, hits("depart"), OptionalLong.of(100));
-    fleet.world.runUntil(() -> !fleet.catalogOf("t0").current().revisions().fences().isEmpty(), 5_000);
+    List<ReplaceOutcome> outcome =
+        new Reviser(fleet, "t1").begin(program, hits("depart"), OptionalLong.of(100));
+    fleet.world.runUntil(
+        () -> !fleet.catalogOf("t0").current().revisions().fences().isEmpty(), 5_000);
     fleet.catalog.setCutOff("t0", true);
     assertThat(admin.finish(outcome)).isEqualTo(done(100, "hit"));
   }

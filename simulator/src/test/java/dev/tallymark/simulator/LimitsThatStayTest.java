@@ -1,16 +1,15 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.oracle.Fact;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -57,7 +56,6 @@ class LimitsThatStayTest {
   }
 
   @Test
-  
   void aQuestionAboutOneDepotIsAnsweredWhileAnotherHasLeftAndIsOff() {
     var fleet =
         new QuestionFleet(1, ".stream scan(depot: symbol owner, at: time clock)", Map.of(), 1);
@@ -69,9 +67,15 @@ class LimitsThatStayTest {
     var _ = fleet.world.network().isolate(ScriptedFleet.site("d002"));
     String source = ".decl at(at: time) .output at at(t) :- scan{depot: \"d000\", at: t}.";
 
-    assertThat(fleet.finish(fleet.start(source, Optional.empty(), OptionalLong.empty()))).containsExactly(List.of("at", 5L));
-    for (String other : List.of(source.replace("d000", "d002"), source.replace("\"d000\"", "_"), source + " at(t) :- scan{at: t}, t > 6.")) {
-      assertThatThrownBy(() -> fleet.start(other, Optional.empty(), OptionalLong.empty())).hasMessageContaining("These depots do not reply");
+    assertThat(fleet.finish(fleet.start(source, Optional.empty(), OptionalLong.empty())))
+        .containsExactly(List.of("at", 5L));
+    for (String other :
+        List.of(
+            source.replace("d000", "d002"),
+            source.replace("\"d000\"", "_"),
+            source + " at(t) :- scan{at: t}, t > 6.")) {
+      assertThatThrownBy(() -> fleet.start(other, Optional.empty(), OptionalLong.empty()))
+          .hasMessageContaining("These depots do not reply");
     }
   }
 }

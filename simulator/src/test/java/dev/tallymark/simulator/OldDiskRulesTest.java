@@ -1,11 +1,11 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Change;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
@@ -83,6 +83,31 @@ class OldDiskRulesTest {
 
     assertThat(fleet.tally("t0").node().isKnownToBeRemoved(program)).isTrue();
     assertThat(fleet.tally("t0").node().isKnownToBeRemoved(other)).isFalse();
+  }
+
+  /** Two of its three sites are stale, and the other two of the present four saved the fence. */
+  @Test
+  void mostOfTheSitesThatItKnowsDoNotMisleadItOnceADepotHasJoined() {
+    fleet.close(1_000, "d000", "d001", "d002");
+    fleet.world.run(20_000);
+    var old = fleet.tally("t0").disk().copy();
+    fleet.catalog.apply(new Change.AddSite("d003", ScriptedFleet.site("d003"), "hash"));
+    fleet.startDepot("d003");
+    fleet.world.run(20_000);
+    Stream.of("d000", "d001")
+        .flatMap(depot -> ScriptedFleet.site(depot).stream())
+        .forEach(node -> fleet.catalog.setCutOff(node, true));
+    assertThat(admin.replace(program, hits("depart"), 2_000)).isEqualTo(done(2_000, "hit"));
+
+    fleet.catalog.setCutOff("t0", true);
+    fleet.world.network().cut(List.of("t0"), List.of("t1", "t2"));
+    fleet.world.network().cut(List.of("t0"), ScriptedFleet.site("d002"));
+    fleet.tally("t0").restore(old);
+    fleet.tally("t0").start();
+    fleet.scan("old", "d000", 3_000, "arrive");
+    fleet.world.run(20_000);
+
+    assertThat(admin.rowsAt("t0", program)).isEmpty();
   }
 
   private void replaceAndGoBack(Runnable beforeTheStart) {

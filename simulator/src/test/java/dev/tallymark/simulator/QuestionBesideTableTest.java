@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import java.util.stream.IntStream;
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A question leaves no mark in any answer log, and still no table takes its answers back (W5). */
@@ -77,6 +77,17 @@ class QuestionBesideTableTest {
   }
 
   @Test
+  void norDoesOneThatHasNoAnswers() {
+    Ask waiting = ask(SEEN.replace("region(d, r)", "region(d, r), r = \"south\""), 5 * HOUR);
+    beginSlowTable(OptionalLong.empty());
+    fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 10_000);
+    fleet.world.run(150);
+    scanAndClose();
+
+    assertThatThrownBy(() -> fleet.finish(waiting)).hasMessageContaining("got a new table");
+  }
+
+  @Test
   void aQuestionThatStartsInTheFutureGivesNothingOfAScheduledTable() {
     beginSlowTable(OptionalLong.of(100 * HOUR));
     fleet.world.run(10_000);
@@ -103,7 +114,11 @@ class QuestionBesideTableTest {
 
     beginSlowTable(OptionalLong.of(3 * HOUR));
     fleet.world.run(10_000);
-    assertThat(outcome).singleElement().isInstanceOfSatisfying(ReplaceOutcome.TooLate.class, late -> assertThat(late.reached().values()).containsExactly(4 * HOUR));
+    assertThat(outcome)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.TooLate.class,
+            late -> assertThat(late.reached().values()).containsExactly(4 * HOUR));
     fleet.closeAll(5 * HOUR, ALL);
     assertThat(fleet.finish(waiting)).isEmpty();
   }
@@ -116,7 +131,9 @@ class QuestionBesideTableTest {
     fleet.world.run(150);
     fleet.play(new Fact("scan", "d000", 4 * HOUR, List.of("d000", 4 * HOUR)));
 
-    assertThatThrownBy(() -> IntStream.range(0, 10).forEach(_ -> assertThat(waiting.next().answers()).isEmpty()))
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 10).forEach(_ -> assertThat(waiting.next().answers()).isEmpty()))
         .hasMessageContaining("got a new table");
     assertThat(outcome).containsExactly(done(3 * HOUR));
   }

@@ -6,8 +6,10 @@ import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -20,12 +22,35 @@ import java.util.stream.LongStream;
  * @param version of the node's copy of the catalog
  * @param lastRevision a copy of this version has every fence and replacement that the node's has
  * @param sure whether it is a tally node that is known to have missed no fence
- * @param origins of the programs in that copy, if they were asked for
+ * @param contents of that copy, if they were asked for
  */
 public record RevisionReport(
-    long round, long version, long lastRevision, boolean sure, Optional<ProgramSet> origins) {
-  public static byte[] encodeRequest(long round, boolean withOrigins) {
-    return new Out().flag(true).fixed(round).flag(withOrigins).toBytes();
+    long round, long version, long lastRevision, boolean sure, Optional<Contents> contents) {
+  /**
+   * @param origins of the programs
+   * @param openSites how many sites may still take facts
+   * @param atOpenSite whether the node is at one of those
+   */
+  public record Contents(ProgramSet origins, long openSites, boolean atOpenSite) {
+    private static Contents of(Fleet fleet, String node) {
+      List<Site> open = fleet.sites().values().stream().filter(Site::isOpen).toList();
+      return new Contents(
+          ProgramSet.of(fleet.programs().values().stream().map(Deployment::origin).toList()),
+          open.size(),
+          open.stream().anyMatch(site -> site.nodes().contains(node)));
+    }
+
+    private void write(Out out) {
+      origins.write(out).natural(openSites).flag(atOpenSite);
+    }
+
+    private static Contents read(In in) {
+      return new Contents(ProgramSet.read(in), in.natural(), in.flag());
+    }
+  }
+
+  public static byte[] encodeRequest(long round, boolean withContents) {
+    return new Out().flag(true).fixed(round).flag(withContents).toBytes();
   }
 
   /** Replies to the tally nodes' requests, each time after a sync, and hands on the replies. */
@@ -50,17 +75,19 @@ public record RevisionReport(
                         in.natural(),
                         in.natural(),
                         in.flag(),
-                        in.hasMore() ? Optional.of(ProgramSet.read(in)) : Optional.empty()));
+                        in.hasMore() ? Optional.of(Contents.read(in)) : Optional.empty()));
               } else if (fleet.tallies().contains(from)) {
-                Optional<ProgramSet> origins =
-                    in.hasMore() && in.flag() ? Optional.of(originsOf(fleet)) : Optional.empty();
+                Optional<Contents> contents =
+                    in.hasMore() && in.flag()
+                        ? Optional.of(Contents.of(fleet, host.name()))
+                        : Optional.empty();
                 byte[] reply =
                     new RevisionReport(
                             round,
                             fleet.version(),
                             lastRevision(fleet),
                             sure.getAsBoolean(),
-                            origins)
+                            contents)
                         .encode();
                 host.disk().sync(() -> host.network().send(from, Topic.REVISIONS, reply));
               }
@@ -78,13 +105,9 @@ public record RevisionReport(
         .orElse(0);
   }
 
-  private static ProgramSet originsOf(Fleet fleet) {
-    return ProgramSet.of(fleet.programs().values().stream().map(Deployment::origin).toList());
-  }
-
   private byte[] encode() {
     Out out = new Out().flag(false).fixed(round).natural(version).natural(lastRevision).flag(sure);
-    origins.ifPresent(set -> set.write(out));
+    contents.ifPresent(it -> it.write(out));
     return out.toBytes();
   }
 }

@@ -12,6 +12,8 @@ import java.util.Optional;
 /** A program's priority, which chooses its lane. */
 final class PriorityCalls {
   private static final int MAX_BODY_BYTES = 1 << 10;
+  private static final String ADVICE_ON_EXPIRY =
+      "Another lane would evaluate it afresh, so it keeps its priority. Add it again under another name, with the priority that you want.";
 
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
@@ -49,12 +51,12 @@ final class PriorityCalls {
         MAX_BODY_BYTES,
         body -> {
           Lane lane = permitted(exchange, body.path("priority").stringValue(""));
-          move(ProgramCalls.servingCritical(exchange, supervisor), lane);
+          move(ProgramCalls.servingCritical(exchange, supervisor), lane, true);
         });
   }
 
   /** If the program gets another id meanwhile, the change does nothing, and is made again. */
-  private void move(Session<Tally> session, Lane lane) {
+  private void move(Session<Tally> session, Lane lane, boolean isFirst) {
     ProgramCalls.findConfirmed(
         session,
         program -> {
@@ -66,16 +68,24 @@ final class PriorityCalls {
           }
           requireAdminFor(session.exchange(), run.priority());
           WrittenOffSites lost = WrittenOffSites.of(session.ask(it -> it.catalog().current()));
-          restarts.restart(
+          restarts.requireFacts(
               session,
-              run,
-              later -> {
-                long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
-                requireNone(lost.missedBy(run, since));
-                return new Change.SetPriority(run.id(), lane, later);
-              },
-              "Another lane would evaluate it afresh, so it keeps its priority. Add it again under another name, with the priority that you want.",
-              () -> move(session, lane));
+              program.versionRuns().stream()
+                  .filter(one -> isFirst && one.priority() != lane)
+                  .toList(),
+              (one, since) -> requireNone(lost.missedBy(one, since)),
+              ADVICE_ON_EXPIRY,
+              () ->
+                  restarts.restart(
+                      session,
+                      run,
+                      later -> {
+                        long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
+                        requireNone(lost.missedBy(run, since));
+                        return new Change.SetPriority(run.id(), lane, later);
+                      },
+                      ADVICE_ON_EXPIRY,
+                      () -> move(session, lane, false)));
         });
   }
 

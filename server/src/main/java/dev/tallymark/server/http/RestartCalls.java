@@ -9,16 +9,21 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Evaluating a program afresh under a new id: to resume it, or to move it to another lane. */
 record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
   private static final Pattern MULTIPLE = Pattern.compile("0|[1-9]\\d{0,3}");
+
+  private static final String ADVICE_ON_EXPIRY =
+      "Add it again with a later `start`, or with a `since`, instead.";
 
   /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
   void resume(Exchange exchange) {
@@ -39,7 +44,13 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                         .filter(_ -> stopped)
                         .map(Deployment::id)
                         .collect(Collectors.toSet());
-                resumeRuns(session, program, stale, quotas.orElse(program.quotas()));
+                int multiple = quotas.orElse(program.quotas());
+                requireFacts(
+                    session,
+                    toResume(program, stale, multiple),
+                    (_, _) -> {},
+                    ADVICE_ON_EXPIRY,
+                    () -> resumeRuns(session, program, stale, multiple));
               });
         });
   }
@@ -55,10 +66,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         || now.origin() != asked.origin()) {
       throw new Problem(404, "Somebody has just removed the program.");
     }
-    Optional<Deployment> next =
-        now.versionRuns().reversed().stream()
-            .filter(run -> stopped.contains(run.id()) || run.quotas() != multiple)
-            .findFirst();
+    Optional<Deployment> next = toResume(now, stopped, multiple).stream().findFirst();
     if (next.isEmpty()) {
       session.exchange().reply(200, ProgramCalls.summary(session, now).without("suspended"));
       return;
@@ -67,8 +75,42 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         session,
         next.get(),
         later -> new Change.ResumeProgram(next.get().id(), multiple, later),
-        "Add it again with a later `start`, or with a `since`, instead.",
+        ADVICE_ON_EXPIRY,
         () -> resumeRuns(session, asked, stopped, multiple));
+  }
+
+  private static List<Deployment> toResume(Deployment program, Set<Long> stopped, int multiple) {
+    return program.versionRuns().reversed().stream()
+        .filter(run -> stopped.contains(run.id()) || run.quotas() != multiple)
+        .toList();
+  }
+
+  /**
+   * Runs start again one at a time, so a refusal of a later one must come before the first has
+   * changed.
+   *
+   * @param check is given each of the later runs, and the least clock that it would read
+   */
+  void requireFacts(
+      Session<Tally> session,
+      List<Deployment> runs,
+      ObjLongConsumer<Deployment> check,
+      String adviceOnExpiry,
+      Runnable then) {
+    if (runs.size() < 2) {
+      then.run();
+      return;
+    }
+    Deployment run = runs.getLast();
+    planFromProgress(
+        session,
+        run,
+        later -> {
+          long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
+          check.accept(run, since);
+          RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
+          requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
+        });
   }
 
   /**

@@ -24,10 +24,15 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.Syncs;
@@ -294,6 +299,34 @@ class ApiTest {
               assertThat(program.quotas()).isEqualTo(5);
               assertThat(program.priority()).isEqualTo(Lane.CRITICAL);
             });
+  }
+
+  @Test
+  void aChangeOfPriorityThatOneVersionCannotMakeMovesNoOther() throws Exception {
+    var first =
+        new Deployment(2, "p", "a", 500, 1, 1, "admin", 0, ProgramOptions.DEFAULT)
+            .withTenure(new Tenure(1, Time.NEVER, 900));
+    var second =
+        new Deployment(3, "p", "b", 0, 1, 1, "admin", 0, ProgramOptions.DEFAULT)
+            .withTenure(new Tenure(2, 900, Time.FOR_EVER));
+    ProgramVersion one = first.history().getFirst();
+    Deployment program =
+        Deployment.of(
+            List.of(first, second),
+            List.of(one, second.history().getFirst().withTables(2, 900, one.tables(), "admin", 0)),
+            0);
+    Fleet fleet =
+        genesis()
+            .fleet()
+            .with(3, new TreeMap<>(Map.of("p", program)), Revisions.NONE)
+            .with(3, new Retention(OptionalLong.of(1), OptionalLong.empty(), 100));
+    var catalog = new RacedCatalog(fleet);
+    catalogOf = _ -> catalog;
+    serveTally();
+
+    assertThat(head(call("PUT /v1/programs/p/priority", "{\"priority\": \"critical\"}")))
+        .contains(" 422 ");
+    assertThat(catalog.current().programs().values()).containsExactly(program);
   }
 
   private Genesis genesis() {

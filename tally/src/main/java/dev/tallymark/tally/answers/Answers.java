@@ -239,6 +239,11 @@ public final class Answers {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.length() : 0;
   }
 
+  /** No subscriber of this node has had an answer or a progress past this time. */
+  public long highWater(Deployment program) {
+    return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.highWater() : Time.NEVER;
+  }
+
   public long progress(Deployment program) {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.progress() : Time.NEVER;
   }

@@ -1,14 +1,10 @@
 package dev.tallymark.tally.question;
 
-import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
-import dev.tallymark.node.fleet.ClosedAhead;
-import dev.tallymark.analyzer.Compiler;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.Predecessor;
@@ -21,22 +17,25 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
-import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -75,6 +74,7 @@ public final class Ask {
   private final SortedMap<String, Integer> guesses;
   private final StartPoint covered;
   private final List<Relation> outputs;
+
   /** The logs of the depots that gave no reply, and are known to have closed far enough. */
   private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
 
@@ -242,7 +242,10 @@ public final class Ask {
     Compiler.Compiled compiled = plan.plan().compiled();
     Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
     List<String> needed =
-        switchedOff.entrySet().stream().filter(off -> !debt.isSettledBy(off.getKey(), off.getValue())).map(Map.Entry::getKey).toList();
+        switchedOff.entrySet().stream()
+            .filter(off -> !debt.isSettledBy(off.getKey(), off.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
     if (!needed.isEmpty()) {
       throw noReplyFrom(needed);
     }
@@ -289,9 +292,14 @@ public final class Ask {
       }
       long others = least;
       List<String> unknown =
-          logs.silent().stream().filter(depot -> closedAhead(fleet, depot, others).isEmpty()).toList();
-      if (unknown.isEmpty()) { logs.silent().forEach(depot -> switchedOff.put(depot, closedAhead(fleet, depot, others).orElseThrow()));
-return least;
+          logs.silent().stream()
+              .filter(depot -> closedAhead(fleet, depot, others).isEmpty())
+              .toList();
+      if (unknown.isEmpty()) {
+        logs.silent()
+            .forEach(
+                depot -> switchedOff.put(depot, closedAhead(fleet, depot, others).orElseThrow()));
+        return least;
       }
       if (poll == POLLS) {
         throw noReplyFrom(unknown);

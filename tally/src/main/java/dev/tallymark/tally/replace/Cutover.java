@@ -1,13 +1,13 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
+import static java.util.function.Predicate.not;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -18,10 +18,11 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
 import dev.tallymark.tally.question.DepotLogs;
-import dev.tallymark.tally.twin.SwitchedOffDepots;
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -29,7 +30,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -113,6 +113,9 @@ final class Cutover {
   /** Whether a change has been proposed behind the present fence. */
   private boolean proposed;
 
+  /** The time of the last change that was proposed, behind any fence. */
+  private OptionalLong proposedAt = OptionalLong.empty();
+
   /** Whether a change has been proposed whose outcome is not known. */
   private boolean inDoubt;
 
@@ -132,11 +135,32 @@ final class Cutover {
         fresh -> {
           fleet = catalog.current();
           if (fresh) {
-            revision.settledBy(fleet).ifPresentOrElse(this::finish, this::survey);
+            revision
+                .settledBy(fleet)
+                .filter(not(this::mayBeScheduled))
+                .ifPresentOrElse(this::finish, this::survey);
           } else {
             finish(new ReplaceOutcome.Unknown());
           }
         });
+  }
+
+  /**
+   * The fleet is to choose the time, and the same change is there already, but perhaps for a later
+   * one.
+   */
+  private boolean mayBeScheduled(ReplaceOutcome settled) {
+    if (!(settled instanceof ReplaceOutcome.Done made)
+        || made.at() == Time.NEVER
+        || revision.at().isPresent()
+        || proposedAt.equals(OptionalLong.of(made.at()))) {
+      return false;
+    }
+    List<Deployment> concerned =
+        made.programs().stream().map(fleet.programs()::get).filter(Objects::nonNull).toList();
+    long reached =
+        concerned.stream().mapToLong(context.answers::highWater).max().orElse(Time.NEVER);
+    return revision.earliest(reached, made.at() - 1, concerned, fleet) < made.at();
   }
 
   private void survey() {
@@ -209,7 +233,10 @@ final class Cutover {
   }
 
   private void begin(LogPoll.Replies first) {
-    if (isInClosedPast()) {
+    if (revision.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done made
+        && made.at() <= chosenTime(first)) {
+      finish(made);
+    } else if (isInClosedPast()) {
       finish(new ReplaceOutcome.Closed(past.closed()));
     } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
@@ -218,12 +245,16 @@ final class Cutover {
       fence(
           Time.NEVER,
           (fence, replies) -> {
-            long reached = highWater(replies).max().orElse(Time.NEVER);
-            long seen = questions.values().stream().reduce(past.seen(), Math::max);
-            long at = Math.max(revision.earliest(reached, programs, fleet), seen);
+            long at = chosenTime(replies);
             plan(replies, at, schedules -> commit(fence, at, schedules));
           });
     }
+  }
+
+  private long chosenTime(LogPoll.Replies replies) {
+    long reached = highWater(replies).max().orElse(Time.NEVER);
+    long seen = questions.values().stream().reduce(past.seen(), Math::max);
+    return Math.max(revision.earliest(reached, seen, programs, fleet), seen);
   }
 
   private boolean isInClosedPast() {
@@ -359,7 +390,8 @@ final class Cutover {
     return new Outlook(
         verdict,
         off.stream()
-            .filter(site -> debts.stream().anyMatch(debt -> isAwaited(site, debt, subject.covered())))
+            .filter(
+                site -> debts.stream().anyMatch(debt -> isAwaited(site, debt, subject.covered())))
             .map(Site::depot)
             .toList());
   }
@@ -485,6 +517,7 @@ final class Cutover {
 
   private void propose(AnswerFence fence, long at, List<Change.Schedule> schedules) {
     proposed = true;
+    proposedAt = OptionalLong.of(at);
     catalog.propose(
         new Change.ScheduleRuns(
             Optional.of(fence), revision.table(at, fleet), schedules, unaffected),

@@ -78,7 +78,7 @@ public record NewSource(
   }
 
   @Override
-  public long earliest(long highWater, List<Deployment> programs, Fleet fleet) {
+  public long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet) {
     return Math.max(highWater, programs.getFirst().requestedStart().start());
   }
 

@@ -57,11 +57,15 @@ public record NewTable(
 
   /** With no answer to go by, it leaves the earlier tables in force for as long as it can tell. */
   @Override
-  public long earliest(long highWater, List<Deployment> programs, Fleet fleet) {
+  public long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet) {
     if (highWater != Time.NEVER) {
       return highWater;
     }
-    return wallClock ? madeAt : newest(fleet).map(StaticTable::from).orElse(Time.NEVER);
+    if (wallClock) {
+      return madeAt;
+    }
+    // The newest table may be one that is only scheduled.
+    return seen != Time.NEVER ? seen : newest(fleet).map(StaticTable::from).orElse(Time.NEVER);
   }
 
   @Override

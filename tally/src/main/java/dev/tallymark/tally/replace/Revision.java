@@ -31,8 +31,12 @@ interface Revision {
     return Optional.empty();
   }
 
-  /** The time to choose, given the latest that any answer or progress of those programs has. */
-  long earliest(long highWater, List<Deployment> programs, Fleet fleet);
+  /**
+   * The time to choose, given the latest that any answer or progress of those programs has.
+   *
+   * @param seen how far the depots have come, if that is known
+   */
+  long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet);
 
   Optional<StaticTable> table(long at, Fleet fleet);
 

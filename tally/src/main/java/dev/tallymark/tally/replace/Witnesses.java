@@ -59,8 +59,8 @@ public final class Witnesses {
   public boolean haveSeenRemoved(long origin) {
     return newest
         .filter(report -> report.version() > catalog.current().version())
-        .flatMap(RevisionReport::origins)
-        .filter(origins -> !origins.has(origin))
+        .flatMap(RevisionReport::contents)
+        .filter(contents -> !contents.origins().has(origin))
         .isPresent();
   }
 
@@ -77,7 +77,7 @@ public final class Witnesses {
         name,
         (from, report) -> {
           reports.put(from, report);
-          if (report.origins().isPresent()
+          if (report.contents().isPresent()
               && report.version() > newest.map(RevisionReport::version).orElse(0L)) {
             newest = Optional.of(report);
           }
@@ -151,11 +151,35 @@ public final class Witnesses {
     long heard =
         sites.stream().filter(site -> members(site).anyMatch(reports::containsKey)).count();
     return 2 * heard > sites.size()
+        && coverNewerRosters(sites, reports)
         && reports.values().stream().allMatch(one -> one.lastRevision() <= fleet.version());
   }
 
-  private void ask(String node, long name, boolean withOrigins) {
-    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name, withOrigins));
+  /**
+   * A fence is saved by half of the sites of its own time, and depots may have joined or left
+   * since.
+   */
+  private boolean coverNewerRosters(List<Site> sites, Map<String, RevisionReport> reports) {
+    long stillOpen =
+        sites.stream()
+            .map(
+                site ->
+                    members(site).flatMap(node -> Stream.ofNullable(reports.get(node))).toList())
+            .filter(
+                said ->
+                    !said.isEmpty()
+                        && said.stream()
+                            .flatMap(one -> one.contents().stream())
+                            .allMatch(RevisionReport.Contents::atOpenSite))
+            .count();
+    return reports.values().stream()
+        .filter(one -> one.version() > catalog.current().version())
+        .flatMap(one -> one.contents().stream())
+        .allMatch(contents -> contents.openSites() == 0 || 2 * stillOpen > contents.openSites());
+  }
+
+  private void ask(String node, long name, boolean withContents) {
+    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name, withContents));
   }
 
   private List<Site> openSites() {

@@ -1,20 +1,17 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Column;
-import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.analyzer.plan.Plan;
-import java.util.ArrayList;
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.function.Predicate.not;
 
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -23,14 +20,17 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Mostly;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -39,7 +39,8 @@ import java.util.stream.Stream;
  *
  * <p>A program that is added while such a depot is off cannot be sent its log. But if the program
  * reads only facts that are later than all in that log, and the depot sends it nothing without a
- * fact, then the log owes it nothing. So too if it reads only the facts of other depots, by name. It is as good as sealed to the end of that log.
+ * fact, then the log owes it nothing. So too if it reads only the facts of other depots, by name.
+ * It is as good as sealed to the end of that log.
  */
 public final class SwitchedOffDepots {
   /**
@@ -56,19 +57,16 @@ public final class SwitchedOffDepots {
       return sendsOnlyForFacts(stage) ? new Debt(since, onlySenders(stage)) : OF_ALL;
     }
 
-    public boolean mayBeAt(String depot) {
-      return depots.map(named -> named.contains(depot)).orElse(true);
-    }
-
     public boolean isSettledBy(String depot, ClosedAhead log) {
-      return log.latestFact() < since || !mayBeAt(depot);
+      return log.latestFact() < since || depots.filter(named -> !named.contains(depot)).isPresent();
     }
   }
 
   private final Function<Deployment, Planned> plans;
   private final SortedMap<String, ClosedAhead> logs = new TreeMap<>();
 
-  /** For the programs that have been asked about. */ private final Map<Long, Debt> debtById = new HashMap<>();
+  /** For the programs that have been asked about. */
+  private final Map<Long, Debt> debtById = new HashMap<>();
 
   private final Map<Long, Deployment> programs = new HashMap<>();
 
@@ -111,14 +109,17 @@ public final class SwitchedOffDepots {
           Cut cut = cuts.of(program);
           return made.computeIfAbsent(cut, _ -> new HashMap<>())
               .computeIfAbsent(
-                  debt(program), debt -> Optional.of(raise(cut, debt)).filter(not(cuts.usual()::equals)))
+                  debt(program),
+                  debt -> Optional.of(raise(cut, debt)).filter(not(cuts.usual()::equals)))
               .orElse(null);
         });
   }
 
   private Debt debt(long id) {
     if (!(programs.get(id) instanceof Deployment program)) {
-      return Debt.OF_ALL; } return debtById.computeIfAbsent(id, _ -> Debt.of(plans.apply(program).plan(), program.since()));
+      return Debt.OF_ALL;
+    }
+    return debtById.computeIfAbsent(id, _ -> Debt.of(plans.apply(program).plan(), program.since()));
   }
 
   /** The part of a log with only earlier facts owes the program nothing. */
@@ -182,7 +183,8 @@ public final class SwitchedOffDepots {
       if (relation.kind() instanceof Relation.Stream && relation.indexOf(Column.Role.OWNER) >= 0) {
         owners.put(relation.name(), relation.indexOf(Column.Role.OWNER));
       }
-      if (relation.kind() instanceof Relation.Stream || steps.stream().noneMatch(step -> step.head().relation().equals(relation.name()))) {
+      if (relation.kind() instanceof Relation.Stream
+          || steps.stream().noneMatch(step -> step.head().relation().equals(relation.name()))) {
         elsewhere.add(relation.name());
       }
     }
@@ -196,7 +198,8 @@ public final class SwitchedOffDepots {
       }
     }
     addDerivable(unnamed, elsewhere);
-    return Optional.<Set<String>>of(named).filter(_ -> stage.sends().stream().map(Send::relation).noneMatch(elsewhere::contains));
+    return Optional.<Set<String>>of(named)
+        .filter(_ -> stage.sends().stream().map(Send::relation).noneMatch(elsewhere::contains));
   }
 
   private static List<String> ownersNamedBy(Step step, Map<String, Integer> owners) {
