@@ -221,7 +221,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N6: an answer of the far future put off every change](n6-a-future-scan-put-off-every-change.md): the fleet chose its time in silence.
 - [N12: a new table stopped its readers while a depot was off](n12-a-new-version-waited-for-a-depot-that-was-off.md): a look-back was checked against the retention alone.
 - [A change of priority left the answering version in its old lane](a-change-of-priority-left-a-version-behind.md): only the newest run was moved.
-- [K28 and K29: three limits that stay](k28-k29-limits-that-stay.md): each would need facts that are gone, or would take an answer back.
+- [K28 and K29: two limits that stay, and one that went](k28-k29-limits-that-stay.md): each of the two would need facts that are gone, or would take an answer back.
+- [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
+- [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
+- [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.
+- [M3: Suspicions about versions, tables and promises](m3-versions.md)
 - [W10: a node on an old disk gave the answers of replaced rules](w10-an-old-disk-gave-replaced-rules.md): with no quorum it trusted its own copy of the catalog.
 - [W9: a change began behind a subscriber](w9-a-change-began-behind-a-subscriber.md): one node vouched for what another had delivered and forgotten.
 - [W5: answers came from a table that was not in force](w5-answers-of-a-table-that-was-not-in-force.md): an answer with no stamp belonged to any time, and only deployed readers guarded the past.

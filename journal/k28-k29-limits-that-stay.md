@@ -1,12 +1,10 @@
-# K28 and K29: three limits that stay
+# K28 and K29: two limits that stay, and one that went
 
-We looked for a fix for each, and changed nothing.
+- **A reader of all history keeps a table from changing, once facts have expired.** Its answers under the new table are a function of all facts. Two histories that differ only in expired facts can leave the same state under the old table, as when that table joined none of them,
+  and have different answers under the new one. So no fleet can give those answers. A table replaces every reader or changes nothing, and to end an analyst's program in silence is no better. The 422 names the program, and the admin may delete it.
+- **No depot can join once every other is closed for ever or written off.** Subscribers have then been told a `progress` through all time, which says that no further answer will come. Any fact of a newcomer could give one, or refute one that was final.
+  A successor must be admitted while some depot is open.
+- **A question with no `through` failed while a depot that had left was off,** even if it asked about another depot. The catalog now has the log's end of every depot that has left, and a twin does without that depot
+  if the plan can send rows only from others that it names, or only for later facts. Any other question fails at once, since its answers may be among those facts. That cost nothing.
 
-- **A reader of all history keeps a table from changing, once facts have expired.** Its new version must read facts that are gone, and its old state was derived with the old table. To go on with either would give wrong answers,
-  and to end an analyst's program in silence is no better. The 422 names the program, and the admin may delete it.
-- **No depot can join once every other is closed for ever or written off.** Subscribers have then been told a `progress` through all time, so no fact of a newcomer could be counted.
-- **A question with no `through` fails while a depot that has left is off.** Its answers may be among that depot's facts. If the depot left with a close `ahead`, the catalog knows its latest fact, and a question that starts later is answered.
-
-**The tests.** `LimitsThatStayTest` has one for each, and they are expected to fail.
-
-**What it cost.** Nothing.
+**The tests.** `LimitsThatStayTest` has one for each. The first two are expected to fail.

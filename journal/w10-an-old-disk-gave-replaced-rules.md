@@ -12,3 +12,13 @@ Waiting for a quorum would have been simpler, but running programs must go on wi
 
 **What it cost.** A change needs half of the open sites, and its fence stands for one more round trip. A node that starts with no quorum, no other running tally node and half of the sites or fewer answers 503.
 There is a new topic, so no change is accepted during an upgrade until half of the sites have the new build. Answers that an earlier build has already stored in this way stay, until that node's disk is emptied.
+
+## Attempts to break it
+
+We found three ways, and all are mended.
+
+- The two sets of sites need not meet once a depot has joined or left. The sites now say how many are open, and the node needs most of the newest roster that it hears of. Sites that have missed the change of the roster too cannot tell it.
+- A program that had been removed, and its name used again, was served as if it ran. The sites now list their programs, and the node answers 503 for one that is gone.
+- By reading, a node could confirm a fence, go back to an old disk and ask the sites before those had saved it. The final reply of [N14](n14-a-fence-outlived-the-quorum.md) now comes after the sites have.
+
+`OldDiskRulesTest` shows the first two.

@@ -23,3 +23,5 @@ At first a silent node was waited for only 10 s. If it alone had delivered a cou
 Nothing tells such a node from one that has nothing more, so no timeout can be right. Now the lane waits for it. A copy of a node that has merged all the others is enough, so a later loss of a disk needs only one peer.
 A node that has heard that the write-off began, but not that it ended, is copied at once and again when it knows. `WriteOffPastTest` has these cases, with two more mutants, and `WriteOffBesideSilentNodeIT` the refusal.
 Its test of a node that was away expected progress without that node, and now expects the same progress at every node once it is back.
+
+A second reading, of a second write-off during a merge, an old disk after one, and a move between lanes, found one fault. The refusal of a change of priority could come after an earlier version had been moved. All versions are now checked first.

@@ -11,3 +11,7 @@ Both share their syncs with whatever else waits. We found nothing cheaper that i
 
 **What it cost.** An answer that waited for a close now also waits for two syncs, one after the other, and a streamed one for one or two. Reading a backlog waits once. We have not measured it at the full size.
 A streamed answer is durable too, but the point of its fact is known only from the next seal. A site that loses both disks within those two seconds is not known for an old copy.
+
+## Attempts to break it
+
+We read every way out of a log: streams with and without a filter, long batches, keep-alives, pages and their cursors, answers that waited for their version, and copies from another node. Each waits for the sync. We ran no new power cuts.

@@ -15,12 +15,12 @@ Otherwise the change gets 503. A depot now also seals its last facts within 2 s 
 
 **The tests.** `ForgottenSubscribersTest`.
 
-**What it cost.** A restart or removal of a tally node during the outage or holiday of a depot blocks changes until that depot is back. A depot that has left, or is written off, is not waited for.
+**What it cost.** A restart or removal of a tally node during the outage of a depot blocks changes until that depot is back. A depot that has left, or is written off, is not waited for.
 A program that was suspended before a restart can be replaced only from the time of that restart, and its old version must run up to there. If some depot has closed for ever there is no such bound, and it must be resumed or deleted.
 Three messages have a new last field.
 
 ## Attempts to break it
 
 We tried a change after a restart beside a depot that has retired, one that is written off, one that has closed ahead under a program with ticks, a scheduled version and a later `start`. None is held up (`ChangesAfterRestartTest`).
-A depot that is off for a holiday does hold it up, until it has been on once. The catalog's record of its log cannot stand in for its reply: it may since have taken a later fact or close, whose answer only the restarted node had.
-A test that is expected to fail shows that wait. By reading, we found no other change that is accepted behind a subscriber.
+A depot on holiday and a stalled program did hold it up, which [is mended](w9-holidays-and-stalled-programs-held-changes-up.md).
+A second reading, of removed nodes, depots that have left, and changes of lane during a drain, found no change that is accepted behind a subscriber.

@@ -22,8 +22,7 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
 
   void get(Exchange exchange) {
     var session = new Session<>(exchange, supervisor);
-    session.<Boolean>await(
-        (machines, done) -> machines.catalog().refresh(done), _ -> reply(session));
+    ProgramCalls.current(session, () -> reply(session));
   }
 
   void putCap(Exchange exchange) {

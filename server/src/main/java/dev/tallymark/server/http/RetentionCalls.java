@@ -28,8 +28,7 @@ final class RetentionCalls {
 
   void get(Exchange exchange) {
     var session = new Session<>(exchange, supervisor);
-    session.<Boolean>await(
-        (machines, done) -> machines.catalog().refresh(done), _ -> reply(session));
+    ProgramCalls.current(session, () -> reply(session));
   }
 
   void put(Exchange exchange) {

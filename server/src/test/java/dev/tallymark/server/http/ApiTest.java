@@ -654,7 +654,7 @@ class ApiTest {
   @Test
   void withNoQuorumNothingIsDescribedThatMayHaveChanged() throws Exception {
     serveTally();
-    for (String path : List.of("programs", "programs/p", "programs/p/versions", "statics/region")) {
+    for (String path : List.of("programs", "programs/p", "programs/p/versions", "statics/region", "retention", "blinding")) {
       assertThat(head(call("GET /v1/" + path, ""))).as(path).contains(" 503 ");
     }
     for (String kind : List.of("analysis", "estimate", "trial")) {

@@ -1,0 +1,21 @@
+# W9, K27: holidays and stalled programs held changes up
+
+**How it showed.** After a tally node had restarted, replacements and tables got 503 until every depot on holiday had been on, and a stalled program could not be replaced at all.
+If a depot had left by a plain close for ever and was off, a replacement was accepted and then stood still.
+
+**The cause.** A restarted node must know all that the depots can have sent. The catalog's record of a close ahead did not say that the depot had sent nothing since. The node also had to derive it all again, which a stalled program never does.
+And only a close with `ahead` left a record by which a new run can do without the depot.
+
+**The fix.**
+
+- After a close ahead a depot promises, in the catalog, to send no later fact or close before that time of day unless the catalog has heard so first (`SitePause`). The promise is announced before it is made, so a member that takes over keeps it too.
+  Until five minutes before that time, the record stands in for the depot's reply.
+- If a program has not caught up, all that it could have given counts as given, as for a suspended one. A change at or after that time is made. With no time the fleet waits 5 s for the exact one, and then takes this, if it is not far ahead.
+- A depot that has closed every stream for ever records its log, whichever call did it. A new version that needs its facts while it is off gets 503.
+
+**The tests.** `ChangesAfterRestartTest`, and `LesserPromisesTest` for K27. The test that a holiday is waited for once now has a depot that went on after its close.
+
+**What it cost.** A new kind of change, made three times for each close ahead. If a depot takes a fact or a close beyond its close ahead before that time has come, it still acknowledges it, but its feeds stop until the catalog has heard. So without a quorum such a fact streams only after the reopening.
+
+A close ahead to a time that has passed, as in played history, gets no promise. That depot must stream its next fact with no catalog, so nothing shows that it has not, and it is waited for as any silent depot is.
+If some depot has closed for ever, there is no bound on what a stalled program could have given, and it must move again or be deleted.
