@@ -39,9 +39,11 @@ final class TokenCalls {
   }
 
   void list(Exchange exchange) {
-    withTokens(
-        new Session<>(exchange, supervisor),
-        (tokens, _) -> {
+    var session = new Session<>(exchange, supervisor);
+    ProgramCalls.current(
+        session,
+        () -> {
+          Map<String, Bearer> tokens = session.ask(it -> it.catalog().current().tokens());
           ObjectNode body = Json.object();
           ArrayNode list = body.putArray("tokens");
           tokens.forEach((hash, bearer) -> list.add(json(hash, bearer)));

@@ -654,7 +654,14 @@ class ApiTest {
   @Test
   void withNoQuorumNothingIsDescribedThatMayHaveChanged() throws Exception {
     serveTally();
-    for (String path : List.of("programs", "programs/p", "programs/p/versions", "statics/region", "retention", "blinding")) {
+    for (String path :
+        List.of(
+            "programs",
+            "programs/p",
+            "programs/p/versions",
+            "statics/region",
+            "retention",
+            "blinding")) {
       assertThat(head(call("GET /v1/" + path, ""))).as(path).contains(" 503 ");
     }
     for (String kind : List.of("analysis", "estimate", "trial")) {
