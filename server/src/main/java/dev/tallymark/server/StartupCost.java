@@ -1,6 +1,5 @@
 package dev.tallymark.server;
 
-import dev.tallymark.node.fleet.KnownStatics;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -16,6 +15,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.KnownStatics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +47,7 @@ public final class StartupCost {
     this(genesis.schema(), genesis.knownStatics(), source, budget);
   }
 
-  private StartupCost(
-      Schema schema, KnownStatics statics, Source source, CompileBudget budget) {
+  private StartupCost(Schema schema, KnownStatics statics, Source source, CompileBudget budget) {
     this.schema = schema;
     this.statics = statics;
     this.source = source;
@@ -57,7 +56,8 @@ public final class StartupCost {
 
   /** Refuses what every fleet with the plan's schema would, whatever rows its tables have. */
   public static Result<Plan> checkWithoutTables(Source source, Plan plan, Outline outline) {
-    return new StartupCost(plan.schema(), new KnownStatics(Map.of()), source, new CompileBudget(STEPS, () -> {}))
+    return new StartupCost(
+            plan.schema(), new KnownStatics(Map.of()), source, new CompileBudget(STEPS, () -> {}))
         .check(plan, outline);
   }
 
@@ -80,7 +80,8 @@ public final class StartupCost {
   }
 
   private Result<Plan> check(Plan plan, List<Stage> stages) {
-    long allRows = schema.statics().stream().mapToLong(one -> statics.newest(one.name()).size()).sum();
+    long allRows =
+        schema.statics().stream().mapToLong(one -> statics.newest(one.name()).size()).sum();
     if (stages.stream().mapToLong(this::staticRowsRead).sum()
         > FREE_STATIC_ROWS + MAX_STATIC_PASSES * allRows) {
       return refused(
@@ -96,9 +97,7 @@ public final class StartupCost {
   }
 
   private long staticRowsRead(Stage stage) {
-    return atoms(stage).stream()
-        .mapToLong(atom -> statics.newest(atom.relation()).size())
-        .sum();
+    return atoms(stage).stream().mapToLong(atom -> statics.newest(atom.relation()).size()).sum();
   }
 
   private void rehearse(Stage stage) {
