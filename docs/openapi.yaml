@@ -1033,6 +1033,7 @@ components:
         author: {type: string}
         made_at: {$ref: '#/components/schemas/Time'}
         programs: {type: array, items: {type: string}, description: 'Those that read it. Only PUT gives them.'}
+        warnings: {type: array, items: {type: string}, description: 'Rows of those programs that can fall between the two tables. Only PUT gives them.'}
     Need:
       type: object
       required: [stream, through, depots]

@@ -126,7 +126,7 @@ final class NewVersions {
         outcome -> {
           tell.accept("%s at %s: %s".formatted(what, at, outcome));
           switch (outcome) {
-            case ReplaceOutcome.Done(long time, _) -> {
+            case ReplaceOutcome.Done(long time, _, _) -> {
               Violation.check(
                   at.orElse(time) == time, "a version begins when it was asked to", outcome);
               counts.merge(kind + " made", 1L, Long::sum);

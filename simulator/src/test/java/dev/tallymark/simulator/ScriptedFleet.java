@@ -135,6 +135,11 @@ final class ScriptedFleet {
     return new ScriptedFleet(1, depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, true);
   }
 
+  /** Its scans must have the columns of the example's. */
+  static ScriptedFleet withSchema(Schema schema, int depots, int tallyNodes) {
+    return new ScriptedFleet(schema, 1, depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, false);
+  }
+
   /** Parcel numbers are blinded, as the example's schema says. */
   static ScriptedFleet blinded(int depots, int tallyNodes, int shards) {
     Schema schema = Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();

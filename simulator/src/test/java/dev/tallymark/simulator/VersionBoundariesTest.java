@@ -213,7 +213,7 @@ class VersionBoundariesTest {
 
   @Test
   @KnownBug("the row that both versions derive")
-  void aRowThatTheOldRulesDeriveFromALaterFactIsHandedOver() {
+  void aRowWithNoTimeThatTheOldRulesDeriveFromALaterFactIsHandedOver() {
     String head = ".decl o(parcel: symbol) .output o ";
     Deployment program = deploy(head + "o(p) :- scan{parcel: p, status: \"depart\"}.");
     replace(head + "o(p) :- scan{parcel: p, status: \"arrive\"}.", 1000);

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -93,9 +94,30 @@ final class Plans {
     }
   }
 
-  /** For the version that the node starts with. {@link #follow} does this for all later ones. */
-  void replanWhereNeeded(Fleet fleet) {
-    compiler.after(0, () -> compile(fleet, _ -> {}));
+  /**
+   * For the version that the node starts with. {@link #follow} does this for all later ones, except
+   * that only here is {@code outdated} told of the runs that an earlier build may have planned
+   * wrongly.
+   */
+  void replanWhereNeeded(Fleet fleet, Consumer<Deployment> outdated) {
+    compiler.after(
+        0,
+        () -> {
+          compile(fleet, _ -> {});
+          findOutdated(fleet.restartable().toList(), outdated);
+        });
+  }
+
+  /** A few at a time, so that the plans of new programs do not wait for them all. */
+  private void findOutdated(List<Deployment> runs, Consumer<Deployment> outdated) {
+    for (Deployment run : runs.subList(0, Math.min(runs.size(), MANY))) {
+      if (!QuestionName.isQuestion(run.name()) && CompiledProgram.isOutdated(run, genesis)) {
+        node.after(0, () -> outdated.accept(run));
+      }
+    }
+    if (runs.size() > MANY) {
+      compiler.after(0, () -> findOutdated(runs.subList(MANY, runs.size()), outdated));
+    }
   }
 
   /** On the node's thread. Nobody waits for this: whoever needs a plan first compiles it. */

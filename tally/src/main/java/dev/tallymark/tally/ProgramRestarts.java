@@ -54,10 +54,15 @@ final class ProgramRestarts {
 
   /** For a program whose plan this node cannot run, and whose first facts have expired. */
   void replan(Deployment program) {
+    replan(program, () -> {});
+  }
+
+  /** The same for one whose plan should not run any longer. */
+  void replan(Deployment program, Runnable whenRefused) {
     attempt(
         program,
         afresh(program, compiled -> Optional.of(new Change.ReplanProgram(program.id(), compiled))),
-        () -> {});
+        whenRefused);
   }
 
   /** For a program whose run goes on from answers that no node has any more. */

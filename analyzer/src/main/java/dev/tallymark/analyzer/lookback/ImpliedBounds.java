@@ -75,6 +75,11 @@ final class ImpliedBounds {
         Span.NOWHERE);
   }
 
+  static Literal atMost(Term term, long bound) {
+    return new Literal.Comparison(
+        Literal.Operator.LESS_OR_EQUAL, term, new Term.Numeric(bound, term.type()), Span.NOWHERE);
+  }
+
   private long lowerBound(Term term) {
     if (!Linear.isInteger(term.type())) {
       return Time.NEVER;

@@ -2,9 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
+import dev.tallymark.seal.Time;
 import java.util.SortedMap;
 
 /**
@@ -12,24 +10,21 @@ import java.util.SortedMap;
  *
  * @param source is empty if the run has the same source, under the same revision of the schema
  * @param tables as in {@link RunScope}
+ * @param settledBy as {@link Boundary#settledBy} gives it, or {@link Time#FOR_EVER}
  */
 public record Predecessor(
-    String source, int schemaRevision, SortedMap<String, String> tables, long until) {
-  /** Each costs an analysis. */
-  private static final int MAX_CONSIDERED = 8;
+    String source,
+    int schemaRevision,
+    SortedMap<String, String> tables,
+    long until,
+    long settledBy) {
+  public Predecessor(
+      String source, int schemaRevision, SortedMap<String, String> tables, long until) {
+    this(source, schemaRevision, tables, until, Time.FOR_EVER);
+  }
 
-  /**
-   * The latest few of these, latest first. A version stands for the earlier ones that are alike.
-   */
-  public static List<Predecessor> latestOf(List<Predecessor> inOrder) {
-    var seen = new HashSet<List<Object>>();
-    var latest = new ArrayList<Predecessor>();
-    for (Predecessor one : inOrder.reversed()) {
-      if (latest.size() < MAX_CONSIDERED && seen.add(List.of(one.source, one.tables))) {
-        latest.add(one);
-      }
-    }
-    return List.copyOf(latest);
+  public Predecessor settledBy(long time) {
+    return new Predecessor(source, schemaRevision, tables, until, time);
   }
 
   void write(Out out) {

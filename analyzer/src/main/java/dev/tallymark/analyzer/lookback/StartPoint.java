@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.lookback;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -18,6 +19,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int HAS_SINCE = 1;
   private static final int HAS_SCOPE = 2;
   private static final int HAS_PREDECESSORS = 4;
+  private static final int HAS_SETTLING_TIMES = 8;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -53,17 +55,22 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   public void write(Out out) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
     boolean takesOver = !scope.predecessors().isEmpty();
+    boolean settle = scope.predecessors().stream().anyMatch(it -> it.settledBy() != Time.FOR_EVER);
     out.signed(start)
         .octet(
             (since.isPresent() ? HAS_SINCE : 0)
                 | (scoped ? HAS_SCOPE : 0)
-                | (takesOver ? HAS_PREDECESSORS : 0));
+                | (takesOver ? HAS_PREDECESSORS : 0)
+                | (settle ? HAS_SETTLING_TIMES : 0));
     since.ifPresent(out::signed);
     if (scoped) {
       scope.write(out);
     }
     if (takesOver) {
       out.list(scope.predecessors(), Predecessor::write);
+    }
+    if (settle) {
+      scope.predecessors().forEach(one -> out.signed(one.settledBy()));
     }
   }
 
@@ -73,11 +80,13 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     OptionalLong since =
         (parts & HAS_SINCE) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed());
     RunScope scope = (parts & HAS_SCOPE) == 0 ? RunScope.WHOLE : RunScope.read(in);
-    return new StartPoint(
-        start,
-        since,
-        (parts & HAS_PREDECESSORS) == 0
-            ? scope
-            : scope.after(List.copyOf(in.list(Predecessor::read))));
+    var predecessors = new ArrayList<Predecessor>();
+    if ((parts & HAS_PREDECESSORS) != 0) {
+      predecessors.addAll(in.list(Predecessor::read));
+    }
+    if ((parts & HAS_SETTLING_TIMES) != 0) {
+      predecessors.replaceAll(one -> one.settledBy(in.signed()));
+    }
+    return new StartPoint(start, since, scope.after(List.copyOf(predecessors)));
   }
 }

@@ -54,6 +54,7 @@ public final class StaticCommand extends RemoteCommand {
         fleet
             .asAdmin()
             .call("PUT", from == null ? path : path + "?from=" + from, Whereabouts.read(file));
+    reply.path("warnings").forEach(warning -> note("warning: " + warning.asString()));
     return show(
         reply,
         () ->

@@ -109,6 +109,41 @@ class ReplaceIT {
     }
   }
 
+  @Test
+  void aVersionIsRestoredUnderALaterSchemaOnlyIfItMeansTheSameThere(@TempDir Path temp)
+      throws Exception {
+    String quiet =
+        """
+        .decl quiet(parcel: symbol, at: time) .output quiet
+        quiet(p, t) :- scan{parcel: p, at: t%s}, %s.""";
+    String none = "!{ scan{parcel: p, at: u}, t < u, u <= t + %s }";
+    String few = "count : { scan{parcel: p, at: u}, t < u, u <= t + 2h } < 2";
+    String grown =
+        Files.readString(Cluster.SCHEMA)
+            .replace("signer: symbol private)", "signer: symbol private, grams: number = 0)");
+    try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "manual")) {
+      Node tally = cluster.node("t0").as(cluster.adminToken());
+      tally.insist("PUT", "/v1/programs/plain", quiet.formatted("", none.formatted("2h"))).is(201);
+      tally.insist("PUT", "/v1/programs/counts", quiet.formatted("", few)).is(201);
+      tally.insist("PUT", "/v1/schema", grown).is(200);
+      String weighed = quiet.formatted(", grams: 0", none.formatted("24h"));
+      for (String name : List.of("plain", "counts")) {
+        tally
+            .insist("PUT", "/v1/programs/" + name + "?replace=true&start=" + HOUR, weighed)
+            .is(200);
+      }
+      String restore = "/v1/programs/%s/versions/1/restore?start=" + 20 * HOUR;
+      tally.insist("POST", restore.formatted("plain"), "").is(200);
+      tally.insist("POST", restore.formatted("counts"), "").is(422);
+      send(cluster, "A", 10 * HOUR);
+      cluster.closeAll(40 * HOUR);
+
+      try (Subscriber plain = tally.subscribe("plain")) {
+        assertThat(rows(plain, "parcel")).containsExactly("A A 3");
+      }
+    }
+  }
+
   private static void send(Cluster cluster, String parcel, long at) throws Exception {
     cluster.node("d000-a").insist("POST", "/v1/facts/scan", scan(parcel, "d000", at)).is(200);
   }

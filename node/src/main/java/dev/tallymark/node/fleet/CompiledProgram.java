@@ -69,6 +69,11 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
     return new PlanLoader(program, genesis).compile(startPoint).value();
   }
 
+  /** Whether a run has the plan of an earlier build, which may give wrong answers or miss some. */
+  public static boolean isOutdated(Deployment run, Genesis genesis) {
+    return new PlanLoader(run, genesis).isOutdated();
+  }
+
   public void write(Out out) {
     lookBack.write(out);
     outline.write(out);

@@ -106,6 +106,11 @@ public record Deployment(
         : options.versions().withSources(source);
   }
 
+  /** The latest revision of the schema that any of its versions sees. */
+  public int latestSchemaRevision() {
+    return history().stream().mapToInt(ProgramVersion::schemaRevision).max().orElseThrow();
+  }
+
   /** False only if no version of it reads this static relation. */
   public boolean mayRead(String relation) {
     return !QuestionName.isQuestion(name)

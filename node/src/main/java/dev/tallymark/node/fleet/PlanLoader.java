@@ -1,6 +1,8 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.EarlierPlanners;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -80,6 +82,39 @@ final class PlanLoader {
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());
+    }
+  }
+
+  /** Whether the stored plan is not this build's, for a run that earlier builds could get wrong. */
+  boolean isOutdated() {
+    StartPoint stored = program.startPoint();
+    // Only a build with the mended planner takes over from predecessors.
+    if (program.options().plan().isEmpty() || !stored.scope().predecessors().isEmpty()) {
+      return false;
+    }
+    var ending =
+        new StartPoint(
+            stored.start(), stored.since(), stored.scope().endingAt(program.tenure().until()));
+    return mayHaveErred(ending)
+        && compile(ending).value().orElse(null) instanceof CompiledProgram own
+        && !own.plan().equals(program.options().plan().get());
+  }
+
+  private boolean mayHaveErred(StartPoint startPoint) {
+    try {
+      return new CompileBudget(3L * CompileBudget.STEPS, () -> {})
+          .limit(
+              source,
+              () ->
+                  Language.check(genesis.schema(), source)
+                      .then(Analyzer::analyze)
+                      .then(
+                          it -> Result.of(EarlierPlanners.mayHaveErred(it, startPoint), List.of())))
+          .value()
+          .orElse(false);
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
+      LOG.error("the analyzer failed on {}", program.name(), bug);
+      return false;
     }
   }
 

@@ -38,7 +38,7 @@ public final class TableVersions {
     return stored;
   }
 
-  static List<ProgramVersion> restore(List<ProgramVersion> stored, Revisions revisions) {
+  public static List<ProgramVersion> restore(List<ProgramVersion> stored, Revisions revisions) {
     var history = new ArrayList<ProgramVersion>();
     for (ProgramVersion version : stored) {
       if (!history.isEmpty()) {

@@ -67,6 +67,7 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                   .findFirst()
                   .orElseThrow();
           ObjectNode body = Json.object().put("name", request.relation()).setAll(json(table));
+          body.set("warnings", Json.tree(done.warnings()));
           exchange.reply(200, body.set("programs", Json.tree(done.programs())));
         });
   }

@@ -32,6 +32,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -73,11 +74,13 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         program,
         source,
         programs.examinerFor(session.exchange(), named),
-        Optional.of(
-            () -> examine(session, program, source, programs.examiner(), Optional.empty())));
+        _ -> Optional.of(programs.examiner()));
   }
 
-  /** Going back makes a new version, with the old one's source and today's tables. */
+  /**
+   * Going back makes a new version, with the old one's source and today's tables. It is read under
+   * a later schema only if it could not take over otherwise, and means the same there.
+   */
   void restore(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
     ProgramCalls.findConfirmed(
@@ -99,7 +102,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               program,
               old.source(),
               programs.examiner().atRevision(old.schemaRevision()),
-              Optional.empty());
+              refusal ->
+                  Optional.of(programs.examiner().atRevision(program.latestSchemaRevision()))
+                      .filter(_ -> !refusal.contains(NewSource.OTHER_MEANING)));
         });
   }
 
@@ -121,7 +126,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       Deployment program,
       String source,
       Examiner examiner,
-      Optional<Runnable> ifSchemaIsTooOld) {
+      Function<String, Optional<Examiner>> ifSchemaIsTooOld) {
     Exchange exchange = session.exchange();
     ProgramCalls.requireAuthor(exchange, program);
     if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
@@ -171,7 +176,23 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               session,
               program.name(),
               accepted.guesses(),
-              () -> propose(session, request, accepted.analysis(), ifSchemaIsTooOld));
+              () ->
+                  propose(
+                      session,
+                      request,
+                      accepted.analysis(),
+                      refusal ->
+                          ifSchemaIsTooOld
+                              .apply(refusal)
+                              .map(
+                                  later ->
+                                      () ->
+                                          examine(
+                                              session,
+                                              program,
+                                              source,
+                                              later,
+                                              _ -> Optional.empty()))));
         },
         ProgramCalls::refuse);
   }
@@ -180,27 +201,30 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       Session<Tally> session,
       NewSource request,
       ObjectNode analysis,
-      Optional<Runnable> ifSchemaIsTooOld) {
+      Function<String, Optional<Runnable>> ifSchemaIsTooOld) {
     if (!analysis.path("guesses").isEmpty()) {
       session.exchange().remarks().set("guesses", analysis.get("guesses"));
     }
     session.<ReplaceOutcome>await(
-        (machines, done) ->
-            machines.role().replacements().replace(machines.catalog(), request, done),
+        (machines, then) ->
+            machines.role().replacements().replace(machines.catalog(), request, then),
         outcome -> {
-          if (ifSchemaIsTooOld.isPresent()
-              && outcome instanceof ReplaceOutcome.CannotStart(var reasons)
-              && reasons.values().stream().anyMatch(it -> it.contains(Compiler.OLDER_SCHEMA))) {
-            ifSchemaIsTooOld.get().run();
+          if (outcome instanceof ReplaceOutcome.CannotStart(var reasons)
+              && reasons.get(request.name()) instanceof String refusal
+              && refusal.contains(Compiler.OLDER_SCHEMA)
+              && ifSchemaIsTooOld.apply(refusal).orElse(null) instanceof Runnable again) {
+            again.run();
             return;
           }
-          long at = ReplaceProblems.requireDone(session.exchange(), outcome, "start").at();
+          ReplaceOutcome.Done done =
+              ReplaceProblems.requireDone(session.exchange(), outcome, "start");
           if (!(ProgramCalls.programs(session).get(request.name()) instanceof Deployment now)) {
             throw new Problem(
                 409, "The program was replaced, but somebody has already removed it.");
           }
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
-          session.exchange().reply(200, body.put("start", StartJson.orNull(at)));
+          done.warnings().forEach(body.withArrayProperty("warnings")::add);
+          session.exchange().reply(200, body.put("start", StartJson.orNull(done.at())));
         });
   }
 

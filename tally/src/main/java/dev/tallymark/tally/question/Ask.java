@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -21,9 +22,11 @@ import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.Predecessors;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -165,10 +168,34 @@ public final class Ask {
     if (reached >= through) {
       return new Question.Batch(answers, batch.state());
     }
-    ended.add(new Predecessor("", 0, revisions.tablesAfter(reached - 1, statics), reached));
+    ended.add(endingAt(reached));
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
+  }
+
+  private Predecessor endingAt(long time) {
+    SortedMap<String, String> tables = revisions.tablesAfter(time - 1, statics);
+    Boundary.TableRanges ranges = new TableBounds(caller.genesis()).in(revisions);
+    long settledBy =
+        caller.compute(
+            source,
+            () ->
+                withTables(tables)
+                    .then(
+                        old ->
+                            withTables(revisions.tablesAfter(time, statics))
+                                .then(
+                                    next ->
+                                        Result.of(
+                                            new Boundary(old, next, time).settledBy(ranges),
+                                            List.of()))));
+    return new Predecessor("", 0, tables, time, settledBy);
+  }
+
+  private Result<Analysis> withTables(SortedMap<String, String> tables) {
+    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
+    return Analyzer.analyze(ScopedProgram.of(analysis.program(), scope));
   }
 
   /** A table that is not yet fenced after this will find that the depots have closed so far. */
@@ -210,12 +237,15 @@ public final class Ask {
   }
 
   private Caller.Accepted plan(StartPoint from) {
+    Predecessors predecessors =
+        Predecessors.of(
+            ended, from.start(), _ -> true, place -> ended.get(place).settledBy(), ended.size());
     var scope =
         new RunScope(
             Math.max(period.until(), -LookBack.LAST_CLOCK - 1),
             revisions.tablesAfter(from.start(), statics),
             List.of(),
-            Predecessor.latestOf(ended));
+            predecessors.chosen());
     var startPoint = new StartPoint(from.start(), from.since(), scope);
     return caller.accept(
         source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));

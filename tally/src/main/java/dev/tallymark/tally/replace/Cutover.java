@@ -94,6 +94,9 @@ final class Cutover {
   /** The depots that have closed ahead at some time, and gave no reply. */
   private List<Site> silentAhead = List.of();
 
+  /** Of the runs that were planned last. */
+  private final List<String> warnings = new ArrayList<>();
+
   private int attempts;
 
   /** Whether a change has been proposed behind the present fence. */
@@ -278,6 +281,7 @@ final class Cutover {
         subjects,
         subject -> withDepots(subject, revision.plan(subject, at, basis, planner), off),
         verdicts -> {
+          warnings.clear();
           var failures = new TreeMap<String, String>();
           var awaited = new TreeSet<String>();
           var schedules = new ArrayList<Change.Schedule>();
@@ -286,8 +290,10 @@ final class Cutover {
             switch (verdicts.get(i).verdict) {
               case RunPlanner.Failure(String reason) ->
                   failures.put(programs.get(i).name(), reason);
-              case RunPlanner.Draft(Deployment draft) ->
-                  schedules.add(new Change.Schedule(programs.get(i).id(), draft));
+              case RunPlanner.Draft(Deployment draft, List<String> itsWarnings) -> {
+                schedules.add(new Change.Schedule(programs.get(i).id(), draft));
+                warnings.addAll(itsWarnings);
+              }
             }
           }
           if (!failures.isEmpty()) {
@@ -305,7 +311,7 @@ final class Cutover {
    * worker's thread.
    */
   private Outlook withDepots(Revision.Subject subject, RunPlanner.Verdict verdict, List<Site> off) {
-    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft))) {
+    if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _))) {
       return new Outlook(verdict, List.of());
     }
     long owedFrom =
@@ -369,7 +375,9 @@ final class Cutover {
         outcome -> {
           if (outcome == Catalog.Outcome.CHANGED) {
             token = OptionalLong.empty();
-            finish(new ReplaceOutcome.Done(at, programs.stream().map(Deployment::name).toList()));
+            finish(
+                new ReplaceOutcome.Done(
+                    at, programs.stream().map(Deployment::name).toList(), List.copyOf(warnings)));
           } else {
             inDoubt |= outcome == Catalog.Outcome.UNKNOWN;
             retry();

@@ -36,6 +36,9 @@ public record NewSource(
     String author,
     long madeAt)
     implements Revision {
+  /** Ends the refusal of a source that needs a later schema, and would not be the same under it. */
+  public static final String OTHER_MEANING =
+      ". It counts whole facts or names all their columns, so check first what it means there";
 
   @Override
   public String relation() {

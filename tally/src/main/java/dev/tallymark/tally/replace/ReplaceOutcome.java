@@ -1,15 +1,36 @@
 package dev.tallymark.tally.replace;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a request for new versions ended. Unless it is {@link Done} or {@link Unknown}, nothing has
  * changed.
  */
 public sealed interface ReplaceOutcome {
-  /** The new versions give the answers after this time. */
-  record Done(long at, List<String> programs) implements ReplaceOutcome {}
+  /**
+   * The new versions give the answers after this time.
+   *
+   * @param warnings name the rows that can fall between the old versions and the new
+   */
+  record Done(long at, List<String> programs, List<String> warnings) implements ReplaceOutcome {
+    public Done(long at, List<String> programs) {
+      this(at, programs, List.of());
+    }
+
+    /** The same request again has the same outcome, though it plans nothing to warn of. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Done done && done.at == at && done.programs.equals(programs);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(at, programs);
+    }
+  }
 
   /** For each of these programs, the time that an answer or a progress has reached. */
   record TooLate(SortedMap<String, Long> reached) implements ReplaceOutcome {}

@@ -2,11 +2,13 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LookBack;
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.SchemaGrowth;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
@@ -23,6 +25,8 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
@@ -49,7 +53,8 @@ final class RunPlanner {
   /** The draft of a program, or why there is none. */
   sealed interface Verdict {}
 
-  record Draft(Deployment program) implements Verdict {}
+  /** {@code warnings} name the rows that can fall between its versions. */
+  record Draft(Deployment program, List<String> warnings) implements Verdict {}
 
   record Failure(String reason) implements Verdict {}
 
@@ -68,9 +73,11 @@ final class RunPlanner {
 
   private final Genesis genesis;
   private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
+  private final TableBounds tableBounds;
 
   RunPlanner(Genesis genesis) {
     this.genesis = genesis;
+    tableBounds = new TableBounds(genesis);
   }
 
   /** Plans one program on a worker's thread, and calls back on the node's. */
@@ -85,7 +92,7 @@ final class RunPlanner {
         work,
         verdicts -> {
           switch (verdicts.getFirst()) {
-            case Draft(Deployment draft) -> then.accept(draft);
+            case Draft(Deployment draft, _) -> then.accept(draft);
             case Failure(String reason) -> otherwise.accept(reason);
           }
         });
@@ -186,6 +193,36 @@ final class RunPlanner {
         .value();
   }
 
+  /** Empty if this build cannot analyze the rules. */
+  Optional<Lineage.Legacy> legacyOf(Timeline.Period old, ProgramVersion next, Revisions revisions) {
+    var source = new Source("program", next.source());
+    return bounded(
+            source,
+            3 * STEPS,
+            () ->
+                withTables(old.version())
+                    .then(
+                        before ->
+                            withTables(next)
+                                .then(
+                                    after -> {
+                                      var boundary =
+                                          new Boundary(before, after, old.tenure().until());
+                                      long settledBy =
+                                          boundary.settledBy(tableBounds.in(revisions));
+                                      return Result.of(
+                                          new Lineage.Legacy(settledBy, boundary.withGap()),
+                                          List.of());
+                                    })))
+        .value();
+  }
+
+  private Result<Analysis> withTables(ProgramVersion version) {
+    var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
+    return Language.check(schemaOf(version), new Source("program", version.source()))
+        .then(program -> Analyzer.analyze(ScopedProgram.of(program, scope)));
+  }
+
   private static List<Timeline.Period> owing(Timeline timeline, long start) {
     return timeline.periods().stream()
         .filter(one -> one.tenure().until() == Time.FOR_EVER || start < one.tenure().until())
@@ -200,23 +237,30 @@ final class RunPlanner {
       long start,
       Fleet fleet) {
     var runs = new ArrayList<Deployment>();
+    var warnings = new ArrayList<String>();
+    var lineage = new Lineage(program, timeline, start, fleet.revisions(), this);
     for (Timeline.Period period : owing) {
       long from = Math.min(Math.max(start, period.tenure().from()), LookBack.LAST_CLOCK);
       Verdict verdict =
           running.stream()
               .filter(run -> mayGoOn(run, period, from))
               .findFirst()
-              .<Verdict>map(run -> new Draft(run.forDepots().withTenure(period.tenure())))
-              .orElseGet(() -> newRun(program, timeline, period, from, fleet));
-      if (!(verdict instanceof Draft(Deployment run))) {
+              .<Verdict>map(
+                  run -> new Draft(run.forDepots().withTenure(period.tenure()), List.of()))
+              .orElseGet(() -> newRun(program, lineage, period, from, fleet));
+      if (!(verdict instanceof Draft(Deployment run, List<String> itsWarnings))) {
         return verdict;
       }
       runs.add(run);
+      warnings.addAll(itsWarnings);
+      lineage.passOn(run);
     }
     int oldestRunning = runs.stream().mapToInt(run -> run.tenure().version()).min().orElseThrow();
     List<ProgramVersion> history =
         TableVersions.omit(timeline.versions(), oldestRunning, fleet.revisions());
-    return new Draft(Deployment.of(runs, history, fleet.revisions().tables().size()));
+    return new Draft(
+        Deployment.of(runs, history, fleet.revisions().tables().size()),
+        warnings.stream().distinct().toList());
   }
 
   /**
@@ -231,14 +275,12 @@ final class RunPlanner {
   }
 
   private Verdict newRun(
-      Deployment program, Timeline timeline, Timeline.Period period, long from, Fleet fleet) {
+      Deployment program, Lineage lineage, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
+    Predecessors predecessors = lineage.before(period, from);
     var scope =
         new RunScope(
-            period.tenure().until(),
-            version.tables(),
-            outputOrder(program),
-            predecessors(program, timeline, period));
+            period.tenure().until(), version.tables(), outputOrder(program), predecessors.chosen());
     var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
@@ -259,10 +301,10 @@ final class RunPlanner {
       return new Failure(
           subject
               + ", which cannot be planned"
-              + result.diagnostics().stream()
-                  .findFirst()
-                  .map(it -> ": " + it.message())
-                  .orElse(""));
+              + result.diagnostics().stream().findFirst().map(it -> ": " + it.message()).orElse("")
+              + (lacksSchema(result) && !fitsLaterSchema(version, program)
+                  ? NewSource.OTHER_MEANING
+                  : ""));
     }
     if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
       return new Failure(
@@ -294,26 +336,21 @@ final class RunPlanner {
                 program.author(),
                 0,
                 options)
-            .withTenure(period.tenure()));
+            .withTenure(period.tenure()),
+        lineage.warnings(period, from, predecessors));
   }
 
-  /** The earlier versions that may have ended while they were waiting on a row. */
-  private static List<Predecessor> predecessors(
-      Deployment program, Timeline timeline, Timeline.Period period) {
-    ProgramVersion version = period.version();
-    var earlier = new ArrayList<Predecessor>();
-    for (Timeline.Period one : timeline.periods()) {
-      ProgramVersion old = one.version();
-      long until = one.tenure().until();
-      if (program.requestedStart().start() < until && until <= period.tenure().from()) {
-        boolean same =
-            old.source().equals(version.source())
-                && old.schemaRevision() == version.schemaRevision();
-        earlier.add(
-            new Predecessor(same ? "" : old.source(), old.schemaRevision(), old.tables(), until));
-      }
-    }
-    return Predecessor.latestOf(earlier);
+  private static boolean lacksSchema(Result<?> refused) {
+    return refused.diagnostics().stream()
+        .anyMatch(it -> it.message().equals(Compiler.OLDER_SCHEMA));
+  }
+
+  private boolean fitsLaterSchema(ProgramVersion version, Deployment program) {
+    var source = new Source(program.name(), version.source());
+    Schema later = genesis.atRevision(program.latestSchemaRevision()).schema();
+    return bounded(source, STEPS, () -> SchemaGrowth.keepsMeaning(source, schemaOf(version), later))
+        .value()
+        .orElse(false);
   }
 
   private List<String> outputOrder(Deployment program) {

@@ -26,6 +26,7 @@ public final class Witnesses {
   private static final long FENCE_ROUND_MILLIS = 50;
   private static final long FENCE_PATIENCE_MILLIS = 3_000;
   private static final long START_ROUND_MILLIS = 500;
+  private static final long ROLL_CALL_MILLIS = 1_000;
 
   private final Host host;
   private final Catalog catalog;
@@ -62,6 +63,33 @@ public final class Witnesses {
     var reports = new HashMap<String, RevisionReport>();
     rounds.put(name, reports::put);
     inquire(name, reports, then);
+  }
+
+  /**
+   * Calls back once every tally node, and both members of each open site, have replied. Builds
+   * before version 3 of the wire format never do, so it tells when an upgrade from those is over.
+   */
+  public void awaitEveryNode(Runnable then) {
+    long name = host.random().nextLong();
+    var heard = new HashSet<String>();
+    rounds.put(name, (from, _) -> heard.add(from));
+    askEveryNode(name, heard, then);
+  }
+
+  private void askEveryNode(long name, Set<String> heard, Runnable then) {
+    List<String> unheard =
+        Stream.concat(
+                catalog.current().tallies().stream(),
+                openSites().stream().flatMap(Witnesses::members))
+            .filter(node -> !heard.contains(node))
+            .toList();
+    if (unheard.isEmpty()) {
+      rounds.remove(name);
+      then.run();
+    } else {
+      unheard.forEach(node -> ask(node, name));
+      host.clock().after(ROLL_CALL_MILLIS, () -> askEveryNode(name, heard, then));
+    }
   }
 
   /** Calls back once, and says whether enough sites have this version of the catalog on disk. */

@@ -1,0 +1,210 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** Rows that fall between versions come, however late the old rules derive them. */
+class LongHandoverTest {
+  private static final String HEAD = ".decl o(parcel: symbol, at: time) .output o ";
+  private static final String ARRIVED = "o(p, t) :- scan{parcel: p, at: t, status: \"arrive\"}";
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void aRowThatTheOldRulesDeriveFromALaterFactIsHandedOver() {
+    Deployment program = ann.deploy("p", HEAD + ARRIVED + followedWithin("24h") + ".");
+    fleet.scan("A", "d000", 10 * HOUR, "arrive");
+    fleet.scan("departs too late", "d000", 10 * HOUR, "arrive");
+    assertThat(replace(HEAD + ARRIVED + ".", 20 * HOUR)).isEmpty();
+    fleet.scan("A", "d001", 30 * HOUR, "depart");
+    fleet.scan("departs too late", "d001", 35 * HOUR, "depart");
+
+    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v2");
+  }
+
+  @Test
+  void soIsOneWhoseOldCandidateComesLaterAndThenWaitsForNoKnownTime() {
+    String waits = ", !{ scan{parcel: p, at: v}, u < v, v <= u + strlen(p) * 1h }.";
+    Deployment program = ann.deploy("p", HEAD + ARRIVED + followedWithin("24h") + waits);
+    fleet.scan("A", "d000", 10 * HOUR, "arrive");
+    assertThat(replace(HEAD + ARRIVED + ".", 20 * HOUR)).isEmpty();
+    fleet.scan("A", "d001", 30 * HOUR, "depart");
+
+    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v2");
+  }
+
+  @Test
+  void aRowThatIsStillOpenOutlastsAnyNumberOfVersions() {
+    Deployment program = ann.deploy("p", missing("100h"));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    for (int i = 0; i < 12; i++) {
+      fleet.close((20 + i) * HOUR, "d000", "d001");
+      replace(missing((60 + i) + "m"), (20 + i) * HOUR);
+    }
+
+    assertThat(rowsThrough(200 * HOUR, program)).containsExactly("A v13");
+  }
+
+  @Test
+  void andAnyNumberOfTablesThatSetTheWait() {
+    var tables = new WaitTables();
+    Deployment program = tables.deploy();
+    tables.put(100, 0);
+    tables.fleet.scan("A", "d000", HOUR, "arrive");
+    for (int i = 0; i < 12; i++) {
+      tables.put(1 + i, (20 + i) * HOUR);
+    }
+    tables.fleet.closeOneStream("scan", 200 * HOUR, "d000");
+
+    assertThat(tables.fleet.answers("t0", program)).hasSize(1);
+    tables.put(50, 200 * HOUR);
+    assertThat(tables.predecessors()).as("those that may still wait").hasSize(1);
+  }
+
+  /** The old rules read all history, since their waits come from the facts. */
+  @Test
+  void rulesWhoseLastRowHasComeDoNotKeepAProgramFromChangingOnceFactsHaveExpired() {
+    String late =
+        """
+        .decl o(parcel: symbol, due: time) .output o
+        o(p, d) :- scan{parcel: p, at: t, due: d}, %s !{ scan{parcel: p, at: u}, t < u, u <= d + %s }.
+        """;
+    ann.deploy("p", late.formatted("", "2h"));
+    replace(late.formatted("t <= d, d <= t + 9h,", "1h"), 10 * HOUR);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(20 * HOUR), OptionalLong.empty()));
+    fleet.scan("A", "d000", 50 * HOUR, "arrive");
+    fleet.close(100 * HOUR, "d000", "d001");
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThan(10 * HOUR);
+
+    Deployment now = ann.now("p");
+    assertThat(
+            CompiledProgram.compile(now, fleet.genesis(), now.startAfter(100 * HOUR))
+                .orElseThrow()
+                .lookBack()
+                .earliest())
+        .as("where a resume reads from")
+        .isGreaterThan(80 * HOUR);
+    replace(late.formatted("t <= d, d <= t + 9h,", "30m"), 100 * HOUR);
+  }
+
+  @Test
+  void aReplacementNamesTheRowsThatCanFallBetween() {
+    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
+    ann.deploy("p", seen.formatted("depart"));
+
+    assertThat(replace(seen.formatted("arrive"), 1000))
+        .singleElement()
+        .asString()
+        .contains("a row of `o` does not come if version 2 derives it only from facts up to 1000");
+  }
+
+  @Test
+  void andTheVersionsThatItGivesUp() {
+    ann.deploy("p", missing("strlen(p) * 100h"));
+    for (int i = 0; i < 8; i++) {
+      assertThat(replace(missing("strlen(p) * " + (20 - i) + "m"), (20 + i) * HOUR)).isEmpty();
+    }
+
+    assertThat(replace(missing("1m"), 30 * HOUR))
+        .singleElement()
+        .asString()
+        .contains("the version which ended at " + 20 * HOUR);
+  }
+
+  @Test
+  @KnownBug("the row of a version that was given up")
+  void aWaitWithNoKnownEndOutlastsAnyNumberOfItsLike() {
+    Deployment program = ann.deploy("p", missing("strlen(p) * 100h"));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    for (int i = 0; i < 9; i++) {
+      replace(missing("strlen(p) * " + (20 - i) + "m"), (20 + i) * HOUR);
+    }
+
+    assertThat(rowsThrough(200 * HOUR, program))
+        .as("the row of a version that was given up")
+        .hasSize(1);
+  }
+
+  /** A fleet whose table {@code region} says for how many hours each depot's parcels may rest. */
+  private static final class WaitTables {
+    final ScriptedFleet fleet = ScriptedFleet.withSchema(schema(), 1, 2);
+
+    static Schema schema() {
+      return Language.schema(
+              new Source(
+                  "schema.dl",
+                  """
+                  .stream scan(parcel: symbol, depot: symbol owner, at: time clock, route: symbol,
+                               status: symbol, due: time, signer: symbol)
+                  .static region(depot: symbol, hours: number)
+                  .static route_stop(route: symbol, depot: symbol)
+                  """))
+          .orElseThrow();
+    }
+
+    Deployment deploy() {
+      String source =
+          missing("h * 1h").replace("\"arrive\"}", "\"arrive\", depot: d}, region(d, h)");
+      var compiled =
+          CompiledProgram.compile(schema(), 1, new Source("p", source), StartPoint.BEGINNING);
+      var add = new Change.AddProgram("p", source, 0, true).with(compiled.orElseThrow());
+      fleet.tally("t0").call(node -> node.add(fleet.catalogOf("t0"), add, _ -> {}));
+      fleet.settle();
+      return new Reviser(fleet, "t0").now("p");
+    }
+
+    void put(long hours, long from) {
+      var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", hours))));
+      var request = new NewTable(rows, OptionalLong.of(from), "admin", 0, false);
+      var outcome = new ArrayList<ReplaceOutcome>();
+      fleet
+          .tally("t0")
+          .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+      assertThat(new Reviser(fleet, "t0").finish(outcome)).isEqualTo(Reviser.done(from, "p"));
+    }
+
+    List<Predecessor> predecessors() {
+      return new Reviser(fleet, "t0").now("p").startPoint().scope().predecessors();
+    }
+  }
+
+  private static String followedWithin(String window) {
+    return ", scan{parcel: p, at: u, status: \"depart\"}, t < u, u <= t + " + window;
+  }
+
+  private static String missing(String window) {
+    return HEAD + ARRIVED + ", !{ scan{parcel: p, at: u}, t < u, u <= t + " + window + " }.";
+  }
+
+  /** Gives the warnings. */
+  private List<String> replace(String source, long at) {
+    ReplaceOutcome outcome = ann.replace(ann.now("p"), source, at);
+    assertThat(outcome).isEqualTo(Reviser.done(at, "p"));
+    return ((ReplaceOutcome.Done) outcome).warnings();
+  }
+
+  private List<String> rowsThrough(long time, Deployment program) {
+    fleet.close(time, "d000", "d001");
+    fleet.settle();
+    return ann.rowsAt("t0", program);
+  }
+}

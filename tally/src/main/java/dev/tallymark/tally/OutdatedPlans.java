@@ -1,0 +1,89 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.tally.replace.Witnesses;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a new plan, from its last progress on, to each run that an earlier build may have planned
+ * wrongly. That build could not read the new plan, so this waits until every node is upgraded.
+ */
+final class OutdatedPlans {
+  private static final Logger LOG = LoggerFactory.getLogger(OutdatedPlans.class);
+  private static final long LOOK_MILLIS = 1_000;
+
+  /** A run keeps this when it is resumed or moved with the same plan. */
+  private record Planning(long origin, int version, Optional<StoredPlan> plan) {
+    static Planning of(Deployment run) {
+      return new Planning(run.origin(), run.tenure().version(), run.options().plan());
+    }
+  }
+
+  private final Catalog catalog;
+  private final Witnesses witnesses;
+  private final ProgramRestarts restarts;
+  private final Alarm looking;
+  private final Set<Planning> outdated = new HashSet<>();
+
+  /** The ids of the runs that keep their plans, of which the log has been told. */
+  private final Set<Long> kept = new HashSet<>();
+
+  OutdatedPlans(Clock clock, Catalog catalog, Witnesses witnesses, ProgramRestarts restarts) {
+    this.catalog = catalog;
+    this.witnesses = witnesses;
+    this.restarts = restarts;
+    looking = new Alarm(clock, this::replan);
+  }
+
+  void add(Deployment run) {
+    LOG.warn(
+        "{} has the plan of an earlier build, which may give wrong answers or miss some."
+            + " It gets a new one once every node is upgraded and has replied",
+        run.name());
+    if (outdated.isEmpty()) {
+      witnesses.awaitEveryNode(this::replan);
+    }
+    outdated.add(Planning.of(run));
+  }
+
+  private void replan() {
+    Fleet fleet = catalog.current();
+    WrittenOffSites lost = WrittenOffSites.of(fleet);
+    List<Deployment> runs =
+        fleet.restartable().filter(run -> outdated.contains(Planning.of(run))).toList();
+    for (Deployment run : runs) {
+      if (lost.missedBy(run, run.since()).isEmpty()) {
+        restarts.replan(
+            run,
+            () -> warnOnce(run, "the facts that it needs have expired, or the catalog is full"));
+      } else {
+        warnOnce(run, "it would lose what it knows from a site that is written off");
+      }
+    }
+    if (runs.isEmpty()) {
+      outdated.clear();
+    } else {
+      looking.within(LOOK_MILLIS);
+    }
+  }
+
+  private void warnOnce(Deployment run, String reason) {
+    if (kept.add(run.id())) {
+      LOG.warn(
+          "{} keeps the plan of an earlier build, since {}. Add it again with a later `start`",
+          run.name(),
+          reason);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
+
+/**
+ * The earlier versions from which a run takes over rows. Each run passes on those that it has not
+ * finished with, so no number of changes makes one of them forgotten before its rows have come.
+ *
+ * @param chosen latest first
+ * @param givenUp those whose waits have no known end, beyond the most that a run evaluates
+ */
+public record Predecessors(List<Predecessor> chosen, List<Predecessor> givenUp) {
+  /** Rows that the versions in between do not derive are taken over from the latest so many. */
+  private static final int RECENT = 8;
+
+  /**
+   * @param inOrder all the versions before the run
+   * @param passedOn whether an earlier run may still take over from the version with this end
+   * @param settledBy for a place in that list, when the last row between it and the next has come
+   */
+  public static Predecessors of(
+      List<Predecessor> inOrder,
+      long start,
+      LongPredicate passedOn,
+      IntToLongFunction settledBy,
+      int maxWithoutEnd) {
+    // A version stands for the earlier ones that are alike.
+    var seen = new HashSet<List<Object>>();
+    var chosen = new ArrayList<Predecessor>();
+    var givenUp = new ArrayList<Predecessor>();
+    int withoutEnd = 0;
+    for (int i = inOrder.size() - 1; i >= 0; i--) {
+      Predecessor one = inOrder.get(i);
+      boolean owed = i == inOrder.size() - 1 || passedOn.test(one.until());
+      List<Object> likeness = List.of(one.source(), one.schemaRevision(), one.tables());
+      if (!owed && (seen.size() >= RECENT || !seen.add(likeness))) {
+        continue;
+      }
+      seen.add(likeness);
+      long last = settledBy.applyAsLong(i);
+      if (last <= start || (last == Time.FOR_EVER && !owed) || isCovered(one, last, chosen)) {
+        continue;
+      }
+      (last == Time.FOR_EVER && ++withoutEnd > maxWithoutEnd ? givenUp : chosen)
+          .add(one.settledBy(last));
+    }
+    return new Predecessors(List.copyOf(chosen), List.copyOf(givenUp));
+  }
+
+  private static boolean isCovered(Predecessor one, long last, List<Predecessor> later) {
+    return later.stream()
+        .anyMatch(
+            other ->
+                other.source().equals(one.source())
+                    && other.schemaRevision() == one.schemaRevision()
+                    && other.tables().equals(one.tables())
+                    && other.settledBy() >= last);
+  }
+}
