@@ -184,6 +184,7 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)

@@ -12,7 +12,7 @@ The proofs that a row fixes its stamp follow the same rule.
 
 **Test.** `UndefinedWaitTest`, and a mutant for each of the two ways. The rule for stamps has no test of its own.
 
-**Cost.** Such a rule may list one more wait. A plan that an earlier build stored keeps its waits until the program is replaced or added again.
+**Cost.** Such a rule may list one more wait. A plan that an earlier build stored is [made again](w1-old-plans-kept-their-faults.md) after the upgrade.
 
 **Tried besides.** The random programs were once given such windows in a quarter of their bounds. In one process, all 804 that were accepted gave the oracle's answers.
 Planned for a fleet, the same campaign did not end within 100 s, with the fix or without it. A sample of its threads showed the needs of recursive relations being derived. We did not find out more.

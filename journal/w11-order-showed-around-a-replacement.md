@@ -12,5 +12,6 @@
 
 **Cost.** The refusal, which is met only where a window grows by more than answers are kept. The identity of a later version's answer now stores its position. While a replacement is pending, each repeat from the old version costs a read.
 
-**What is left.** A subscriber who reads a row with no time before the earlier version has derived it sees the later number. Only waiting for every depot to close `T` could rule that out, since "the old version did not derive it" is a negation.
-Then one silent depot would stop a program that streams, which we judge worse. The row is true of both versions. A test in `VersionBoundariesTest` is marked as a known bug for it.
+**What is left.** A subscriber who reads a row with no time before the earlier version has derived it sees the later number. No fix is possible. Let d000 hold a fact after `T` from which the new version derives the row, and d001 one before `T` from which the old one does.
+While d001 is silent the fleet cannot tell this from a history without its fact, so the row must stream (B3, B7), and can only bear the new number. While d000 is silent instead, it can only bear the old one.
+So the same facts give either number, unless a silent depot may stop a program that streams. The row is true of both versions. A test in `VersionBoundariesTest` is marked as a known bug for it.

@@ -16,11 +16,31 @@ We did not just start the new version earlier. That is simpler, but gives rows f
 
 - Such a run evaluates about three times the rules until the last old window ends. Then the depots send nothing more for them, unless the waits come from a table and so have no known end.
 - It reads the old version's look-back too, and the replacement gets 422 if that has expired. Its `progress` also waits for the streams of the old rules.
-- To `restore` a version gets 422 if the rules before it may be waiting, and use a part of the schema that it does not see. Its source can be put as a replacement instead, which then sees the newest schema.
-- A predecessor whose waits have no known end needs its whole look-back whenever a later run is planned. Once that has expired, a replacement, a resume or a change of priority gets 422, even if the new rules are bounded, and the program must be added again.
+- To `restore` a version whose predecessor uses a newer part of the schema reads its source under that schema. It gets 422 only if the source would mean something else there, as a count of whole facts does.
+- A resume or a change of priority reads the old look-back again, but only until the last old window has ended. The rows that are still open follow from those facts, so no plan could read less.
 - A run's start point in the catalog may now hold the sources of its predecessors, which an earlier build cannot read.
 
-**Limits.** A run takes over from its latest eight unlike predecessors, and from three whose waits have no known end. A row that the old rules derive only from a candidate after `T` is not handed over, since the old rules would have to run for ever; a test is marked as a known bug for that. Nor is a row with no time that the new rules derive only from facts before the old ones' look-back.
+## Later facts, and long chains
+
+**How it showed.** `arrive` followed by `depart` within a day was replaced by plain `arrive`. A parcel that arrived before `T` and departed after it was lost, though both versions derive it.
+And a run took over only from its latest eight unlike predecessors, and from three whose waits came from a table, so a long wait that was followed by many changes lost its rows.
+
+**Fix.** `Boundary` asks whether a row's columns bound the facts from which the old rules can derive it. If so, those rules run on all facts up to that bound, whether they wait or not.
+Each run now passes on the predecessors that it has not finished with (`Predecessors`), however many they are. Each has a time by which its last row has come, worked out from the numbers in its tables or from its successor's rules.
+After that time it is dropped, so its look-back no longer brings a 422 to a replacement, a resume or a change of priority.
+
+**Tests.** `LongHandoverTest`; `UnlikeVersionsTest`, which replaces each of eight rules by each other one and resumes it; `ReplaceIT` for `restore`; two mutants.
+
+**Cost.** Rules that never wait can now be evaluated beside their successor too, for one window. If they read facts that have expired, the replacement gets a 422 that names them. A start point may hold those times, which an earlier build cannot read.
+
+## What cannot be fixed
+
+- **A row that says nothing of its time,** as in `seen(parcel)`. The new rules derive it from a fact of last year, and the old ones from a fact of next year. No running program needed the first fact, so it never left its depot (B6) and may have expired (R1).
+  Two histories that differ only in that fact then look alike, and one owes the row while the other forbids it. To refuse would forbid nearly every change of such a program, and to try where the facts happen to be stored would mean that no replaced rules ever stop, a runaway's included.
+  So the reply's `warnings` name each such output. A test in `VersionBoundariesTest` is marked as a known bug for it.
+- **A 422 while an old wait is still open and its facts have expired.** Whether the new rules derive that row depends on the facts that are gone. The refusal names the stretch, and ends with the wait.
+
+One limit is left that could be lifted only at a cost without bound. Where nothing bounds a wait, as with `u <= t + strlen(p) * 1h`, the old rules must run for ever. A run keeps eight such predecessors, and the reply's `warnings` name one that it gives up. `ask` keeps them all. `LongHandoverTest` pins it.
 
 ## Attempts to break it
 
@@ -30,10 +50,13 @@ We did not just start the new version earlier. That is simpler, but gives rows f
   Both ways now make the same plan, which `ReplannedHandoverTest` checks, also with a predecessor under a later schema. The cost is that such a run reads the old look-back again.
 - **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean.
 - **To put an earlier text again got the 422 of a `restore`,** whose advice was to do just that. Such a text was always read under its old schema. It is now read under the newest if it is refused for that reason, and `ReplaceIT` shows it.
-  A `restore` is still refused there, since a count of whole facts would change its meaning unasked. One text can now stand for two revisions, so a resume and a `restore` go by the version's own revision, and no longer by its text.
+  One text can now stand for two revisions, so a resume and a `restore` go by the version's own revision, and no longer by its text.
 - Some 200 seeds of three versions in a row, with the last planned again, lost nothing. `HandoverTest` keeps 40. Of 1,300 pairs of other shapes, none was refused or gave a wrong row. One lost rows that the old rules derive from a fact after `T`, which is the limit above.
 
 **The checks.** `ReplaceIT` had expected the loss of `B`, last seen at 10 h, when 24 h became 2 h at 26 h. Both versions derive it, so it now expects that alert.
-The first promise check called a handed-over row an answer "from a version that began after the answer's time". That was wrong: V1 says that a row which both versions derive comes once, and this is its only chance.
+The first promise check calls a handed-over row an answer "from a version that began after the answer's time", and no behaviour can satisfy both it and W3.
+It accepts a row only under a version whose own rules stamp it within that version's time. A row that falls between is stamped after `T` by the old rules and up to `T` by the new, so under the old number it is "beyond the end", under the new one "before the beginning", and under any other false.
+The moment and the need do not enter that test, and every `T` has such rows. So that check passes only if they are lost, which is W3, or if every shorter window is refused, which is allowed only where nothing else can be done. V1 says that a row which both versions derive comes once.
+In three kept records all 448 of its findings were such rows: the labeled version derived each before its beginning, an earlier one derived it within the labeled one's time, and no version derived it in its own. It found nothing else.
 The present check accepts such a row only if both versions derive it, demands the needs of both in its seal, and holds it to the closes of both. It also demands these rows, and no longer excuses one from before a start. So it is stricter in all else.
 It demands them only between neighbouring sources, for rows with the column `at`. The simulator allows them and does not demand them, so the rest is left to the tests above.
