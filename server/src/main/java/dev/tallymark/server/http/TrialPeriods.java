@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.tally.replace.Predecessors;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.Predecessor;
@@ -57,7 +58,7 @@ record TrialPeriods(Schema schema, Source source, Revisions revisions, Runnable 
               .orElse(Time.FOR_EVER);
       var scope =
           new RunScope(
-              until, revisions.tablesAfter(after, reads), List.of(), Predecessor.latestOf(ended));
+              until, revisions.tablesAfter(after, reads), List.of(), Predecessors.of(ended, from, _ -> true, _ -> Time.FOR_EVER, ended.size()).chosen());
       var tenure = new Tenure(1, from, until);
       periods.add(() -> plan(scope, tenure, since));
       ended.add(new Predecessor("", 0, scope.tables(), until));
