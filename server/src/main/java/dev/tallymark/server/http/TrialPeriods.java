@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.tally.replace.Predecessors;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.Predecessor;
@@ -19,6 +18,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.Predecessors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +58,10 @@ record TrialPeriods(Schema schema, Source source, Revisions revisions, Runnable 
               .orElse(Time.FOR_EVER);
       var scope =
           new RunScope(
-              until, revisions.tablesAfter(after, reads), List.of(), Predecessors.of(ended, from, _ -> true, _ -> Time.FOR_EVER, ended.size()).chosen());
+              until,
+              revisions.tablesAfter(after, reads),
+              List.of(),
+              Predecessors.of(ended, from, _ -> true, _ -> Time.FOR_EVER, ended.size()).chosen());
       var tenure = new Tenure(1, from, until);
       periods.add(() -> plan(scope, tenure, since));
       ended.add(new Predecessor("", 0, scope.tables(), until));

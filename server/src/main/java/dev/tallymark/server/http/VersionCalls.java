@@ -110,7 +110,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
 
   void list(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-    ProgramCalls.findCurrent( session,
+    ProgramCalls.findCurrent(
+        session,
         program -> {
           Revisions revisions = session.ask(machines -> machines.catalog().current().revisions());
           // The sources are the catalog's own, and a comparison has two of them at most.
@@ -223,7 +224,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           }
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
           done.warnings().forEach(body.withArrayProperty("warnings")::add);
-          programs.replyWithPlans(session.exchange(), 200, now, body.put("start", StartJson.orNull(done.at())));
+          programs.replyWithPlans(
+              session.exchange(), 200, now, body.put("start", StartJson.orNull(done.at())));
         });
   }
 
