@@ -45,7 +45,7 @@ public final class Catalogs {
                     when !isPlausible(request, host, genesis, copy.fleet()) -> {}
                 case Message.Request request when voter != null -> voter.serve(from, request);
                 case Message.News news when survey.awaits(from) ->
-                    follower.receive(from, survey.complete(news));
+                    survey.complete(from, news).ifPresent(whole -> follower.receive(from, whole));
                 default -> follower.receiveFromTally(from, message);
               }
             });

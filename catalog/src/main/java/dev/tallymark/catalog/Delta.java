@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,13 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
                 ? Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write)
                 : value);
     return new Delta(from, to, changed);
+  }
+
+  /** All the nodes that have been removed, if it removes any. */
+  Collection<String> removedNodes() {
+    return items.get(MEMBERSHIP) instanceof byte[] membership
+        ? Membership.read(new In(membership)).removed()
+        : List.of();
   }
 
   Fleet over(Fleet base) {

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.WrittenOffSites;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,6 +35,12 @@ final class Survey {
   private final Copy copy;
   private final Herald herald;
   private final Set<String> asked = new HashSet<>();
+
+  /** The tally nodes that a newer copy names as removed, and the version of that copy. */
+  private final Set<String> removed = new HashSet<>();
+
+  private long removedBy;
+  private boolean takesAnyCopy;
   private PlanBodies plans = new PlanBodies();
   private OptionalLong doubtfulAfter = OptionalLong.empty();
 
@@ -52,12 +59,23 @@ final class Survey {
    */
   void run(boolean blind, PlanBodies logged, Runnable done) {
     plans = logged;
+    takesAnyCopy = blind;
     check(blind, 0, done);
   }
 
-  /** The news from a node that it {@link #awaits}, with the plans that a depot does not have. */
-  Message.News complete(Message.News news) {
-    return new Message.News(news.delta().withPlansFrom(plans));
+  /**
+   * The news from a node that it {@link #awaits}, with the plans that a depot does not have. While
+   * a tally node is silent, a depot's news serves only to show whether that node has been removed.
+   */
+  Optional<Message.News> complete(String from, Message.News news) {
+    Delta delta = news.delta();
+    if (delta.from() <= copy.version() && delta.to() > Math.max(copy.version(), removedBy)) {
+      removedBy = delta.to();
+      removed.addAll(delta.removedNodes());
+    }
+    return takesAnyCopy || copy.isTally(from) || otherTallies().allMatch(this::heard)
+        ? Optional.of(new Message.News(news.delta().withPlansFrom(plans)))
+        : Optional.empty();
   }
 
   /** The version that it went on from, if some node may hold a later one. */
@@ -74,8 +92,7 @@ final class Survey {
     if (newest > copy.version()
         && !mayTallyHaveMore(blind)
         && (blind || waited < PATIENCE_MILLIS)) {
-      List<String> ahead =
-          herald.audience().stream().filter(node -> herald.versionAt(node) == newest).toList();
+      List<String> ahead = holdersOf(newest);
       if (waited < PATIENCE_MILLIS && waited + PULL_MILLIS >= PATIENCE_MILLIS) {
         LOG.warn("{} cannot fetch version {} of the catalog from {}", host.name(), newest, ahead);
       }
@@ -87,7 +104,13 @@ final class Survey {
       List<String> ahead =
           otherTallies().filter(node -> herald.versionAt(node) > copy.version()).toList();
       ahead.forEach(this::pull);
-      long wait = ahead.isEmpty() ? CHECK_MILLIS : PULL_MILLIS;
+      boolean mayBeRemoved =
+          newest > Math.max(copy.version(), removedBy) && !otherTallies().allMatch(this::heard);
+      if (ahead.isEmpty() && mayBeRemoved) {
+        List<String> holders = holdersOf(newest);
+        pull(holders.get(host.random().nextInt(holders.size())));
+      }
+      long wait = ahead.isEmpty() && !mayBeRemoved ? CHECK_MILLIS : PULL_MILLIS;
       host.clock().after(wait, () -> check(blind, waited, done));
     } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
@@ -120,7 +143,12 @@ final class Survey {
   }
 
   private Stream<String> otherTallies() {
-    return copy.fleet().tallies().stream().filter(node -> !node.equals(host.name()));
+    return copy.fleet().tallies().stream()
+        .filter(node -> !node.equals(host.name()) && !removed.contains(node));
+  }
+
+  private List<String> holdersOf(long version) {
+    return herald.audience().stream().filter(node -> herald.versionAt(node) == version).toList();
   }
 
   private void pull(String node) {

@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,15 +169,24 @@ public final class FakeDisk {
 
   /** A disk that reads as this one would after the worst power cut. It takes no writes. */
   public Disk durableView() {
+    return view(this::durable, this::durableCopy);
+  }
+
+  /** A disk that reads as the copy does. It takes no writes. */
+  public static Disk viewOf(Copy copy) {
+    return view(copy.items()::get, () -> copy);
+  }
+
+  private static Disk view(Function<byte[], byte @Nullable []> values, Supplier<Copy> all) {
     return new Disk() {
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return durable(key);
+        return values.apply(key);
       }
 
       @Override
       public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
-        return first(durableCopy().items().subMap(from, to), maxItems, maxBytes);
+        return first(all.get().items().subMap(from, to), maxItems, maxBytes);
       }
 
       @Override

@@ -34,6 +34,7 @@ public final class Machine<T> {
   private @Nullable Incarnation running;
   private long wallOffset;
   private int starts;
+  private boolean unplugged;
   private Watchdog watchdog = Watchdog.NONE;
 
   Machine(World world, String name, SplittableRandom random, Function<Host, T> boot) {
@@ -83,9 +84,9 @@ public final class Machine<T> {
     watchdog = watching;
   }
 
-  /** Does nothing if it is up. */
+  /** Does nothing if it is up, or unplugged. */
   public void start() {
-    if (running == null) {
+    if (running == null && !unplugged) {
       var incarnation = new Incarnation();
       running = incarnation;
       starts++;
@@ -118,6 +119,18 @@ public final class Machine<T> {
     running = null;
     world.count(Fault.POWER_CUT);
     disk.losePower();
+  }
+
+  /** A power cut, after which nothing starts it until it is plugged in. */
+  public void unplug() {
+    unplugged = true;
+    powerCut();
+  }
+
+  /** It starts. */
+  public void plugIn() {
+    unplugged = false;
+    start();
   }
 
   /** Ends the process and empties the disk. */

@@ -12,6 +12,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,6 +99,24 @@ final class Cluster {
         .ifPresent(depot -> depot.machines().removeIf(machine -> machine.name().equals(name)));
     copies.forget(name);
     requireNonNull(world.machine(name)).powerCut();
+  }
+
+  /** Its machines never run again. */
+  void destroy(DepotRecord depot) {
+    depot.lose();
+    for (Machine<Node.AtDepot> machine : List.copyOf(depot.machines())) {
+      remove(machine.name());
+      machine.unplug();
+    }
+  }
+
+  /** Whether some site is gone for good, and with it facts that answers may have followed from. */
+  boolean hasLostSite() {
+    return depots.values().stream().anyMatch(DepotRecord::isLost);
+  }
+
+  boolean isWrittenOff(String depot) {
+    return newestFleet().sites().get(depot) instanceof Site site && site.isWrittenOff();
   }
 
   World world() {

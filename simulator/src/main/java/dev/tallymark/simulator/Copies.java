@@ -41,6 +41,7 @@ final class Copies {
   private boolean searchedInVain;
   private boolean areShort;
   private boolean mayAllBeLost;
+  private long losses;
   private long lostInTurn;
 
   Copies(Cluster cluster) {
@@ -50,6 +51,7 @@ final class Copies {
   void lose(String node) {
     mayAllBeLost |= areShort || cluster.genesis().fleet().tallies().size() == 1;
     lostInTurn += cluster.expiresFacts() && !everLost.isEmpty() ? 1 : 0;
+    losses++;
     everLost.add(node);
     unmended.add(node);
     whole.clear();
@@ -71,6 +73,15 @@ final class Copies {
 
   boolean wasLostAt(String node) {
     return everLost.contains(node);
+  }
+
+  boolean wasAnyLost() {
+    return !everLost.isEmpty();
+  }
+
+  /** How often a tally node's disk has lost data. */
+  long losses() {
+    return losses;
   }
 
   long lostInTurn() {

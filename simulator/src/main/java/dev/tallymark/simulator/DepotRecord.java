@@ -28,12 +28,15 @@ import java.util.TreeMap;
  * it grows (I2). The scanner holds it against what was sent and acknowledged.
  */
 final class DepotRecord {
+  private record Committed(Entry entry, boolean repeats, long step) {}
+
   private final String name;
   private final World world;
   private final Schema schema = Revisions.NEWEST;
   private final Streams streams;
   private final List<Machine<Node.AtDepot>> machines = new ArrayList<>();
   private final List<Long> digests = new ArrayList<>();
+  private final List<Committed> entries = new ArrayList<>();
   private final Set<Fact> facts = new LinkedHashSet<>();
 
   /** For each stream, its closes and the step of the world at which each was committed. */
@@ -45,6 +48,12 @@ final class DepotRecord {
   private final Expiries expiries;
   private int schemaRevision;
   private boolean mending;
+  private boolean lost;
+  private boolean wasRestored;
+
+  /** It has only a backup of its log, and has not gone on from that yet. */
+  private boolean restoring;
+
   private Optional<Entry.ClockSetting> clockSetting = Optional.empty();
 
   DepotRecord(String name, World world, Schema founding, Expiries expiries) {
@@ -100,6 +109,35 @@ final class DepotRecord {
     this.mending = mending;
   }
 
+  /** Whether its machines are gone for good. */
+  boolean isLost() {
+    return lost;
+  }
+
+  void lose() {
+    lost = true;
+  }
+
+  /** If it goes on from that backup, then whatever the backup lacks was never committed. */
+  void restoreFromBackup() {
+    wasRestored = true;
+    restoring = true;
+  }
+
+  boolean wasRestored() {
+    return wasRestored;
+  }
+
+  boolean isRestoring() {
+    return restoring;
+  }
+
+  /** Whether that disk has all that was committed. */
+  boolean isAllOn(Disk disk) {
+    return digests.isEmpty()
+        || new Log(disk, streams).passesThrough(new Point(digests.size(), digests.getLast()));
+  }
+
   void follow(CommittedLog log) {
     try {
       read(log);
@@ -116,6 +154,10 @@ final class DepotRecord {
     if (!log.leads()) {
       return;
     }
+    if (restoring) {
+      restoring = false;
+      forgetAllBut(log);
+    }
     int common = (int) Math.min(log.length(), digests.size());
     Violation.check(
         common == 0
@@ -128,26 +170,46 @@ final class DepotRecord {
         Entry entry = log.read(digests.size());
         boolean repeats = log.repeats(digests.size());
         digests.add(log.prefix(digests.size() + 1L).digest());
-        add(entry, repeats);
+        entries.add(new Committed(entry, repeats, world.steps()));
+        add(entries.getLast(), digests.size() - 1L);
       }
       checkDurable();
     }
   }
 
+  /** The answers are judged by what is left, so none may have rested on the rest. */
+  private void forgetAllBut(CommittedLog log) {
+    int left = (int) Math.min(log.length(), digests.size());
+    while (left > log.start() && log.prefix(left).digest() != digests.get(left - 1)) {
+      left--;
+    }
+    if (left == digests.size()) {
+      return;
+    }
+    digests.subList(left, digests.size()).clear();
+    entries.subList(left, entries.size()).clear();
+    facts.clear();
+    kept.clear();
+    closes.forEach(stream -> stream.tailMap(Time.NEVER, false).clear());
+    schemaRevision = 0;
+    clockSetting = Optional.empty();
+    for (int position = 0; position < left; position++) {
+      add(entries.get(position), position);
+    }
+  }
+
   void checkDurable() {
-    if (!digests.isEmpty()) {
-      var end = new Point(digests.size(), digests.getLast());
+    if (!digests.isEmpty() && !lost && !restoring) {
       long copies =
-          machines.stream()
-              .filter(machine -> new Log(machine.disk().durableView(), streams).passesThrough(end))
-              .count();
+          machines.stream().filter(machine -> isAllOn(machine.disk().durableView())).count();
       Violation.check(
           copies >= (mending ? 1 : 2), "what is committed is durable on two disks", name, copies);
     }
   }
 
-  private void add(Entry entry, boolean repeats) {
-    switch (entry) {
+  private void add(Committed committed, long position) {
+    boolean repeats = committed.repeats();
+    switch (committed.entry()) {
       case Entry.Facts(int stream, List<byte[]> rows) -> {
         for (byte[] row : rows) {
           String named = schema.streams().get(stream).name();
@@ -166,7 +228,7 @@ final class DepotRecord {
           if (repeats) {
             kept.values().forEach(earlier -> earlier.remove(fact));
           }
-          kept.computeIfAbsent(digests.size() - 1L, _ -> new ArrayList<>()).add(fact);
+          kept.computeIfAbsent(position, _ -> new ArrayList<>()).add(fact);
         }
       }
       case Entry.Close(List<Mark> marks) -> {
@@ -180,7 +242,7 @@ final class DepotRecord {
               "a close counts its facts",
               name,
               mark);
-          closes.get(stream).putIfAbsent(mark.through(), world.steps());
+          closes.get(stream).putIfAbsent(mark.through(), committed.step());
         }
       }
       case Entry.Expire expiry -> {

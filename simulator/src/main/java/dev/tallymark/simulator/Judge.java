@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Schema;
@@ -12,6 +14,7 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.twin.Lacks;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,10 @@ final class Judge {
   /** A row that two versions derive may bear either number, at different nodes. */
   private final Set<Row> rows = new HashSet<>();
 
+  /** Those that may be untrue of the facts of a site that is written off. */
+  private final Set<Row> labeled = new HashSet<>();
+
+  private final Map<Row, Long> leastStamps = new HashMap<>();
   private final Set<Overtaken> overtaken = new LinkedHashSet<>();
   private @Nullable Set<Row> model;
 
@@ -123,7 +131,9 @@ final class Judge {
    * Whether it follows from the facts up to that time. Only when every depot has closed for ever.
    */
   boolean mayHaveExpired(Row row, long through) {
-    return through != Time.NEVER && models.followsFrom(row, through);
+    return through != Time.NEVER
+        && (models.followsFrom(row, through)
+            || (labeled.contains(row) && requireNonNull(leastStamps.get(row)) <= through));
   }
 
   /** How many answers came from versions after the first. */
@@ -165,7 +175,12 @@ final class Judge {
 
   Row answered(Tally.Answer answer, Tally at) {
     Row row = ProgramModel.rowOf(answer.relation(), answer.values());
-    answers.putIfAbsent(new Given(row, answer.version()), cluster.world().now());
+    if (answer.need().writtenOff().isEmpty()) {
+      answers.putIfAbsent(new Given(row, answer.version()), cluster.world().now());
+    } else {
+      labeled.add(row);
+    }
+    leastStamps.merge(row, answer.stamp(), Math::min);
     if (rows.add(row) && idleSince.isPresent()) {
       Violation.check(
           !wasDueWhenIdle(row, answer.need(), answer.version())
@@ -190,9 +205,40 @@ final class Judge {
   /** The answers that must come. Only when every depot has closed for ever. */
   Set<Row> model() {
     if (model == null) {
-      model = models.owed();
+      model =
+          cluster.hasLostSite()
+              ? models.dueFrom(Heard.of(cluster, depot -> !depot.isLost()))
+              : models.owed();
     }
     return model;
+  }
+
+  /** The rows that anybody has been given, and that every node must have in the end. */
+  Set<Row> delivered() {
+    return mayHaveLostAnswers() ? Set.of() : rows;
+  }
+
+  /** Whether answers may have gone with a tally node, and their facts with a site. */
+  boolean mayHaveLostAnswers() {
+    return cluster.hasLostSite()
+        && (cluster.copies().wasAnyLost()
+            || cluster.newestFleet().membership().removed().stream()
+                .anyMatch(node -> cluster.depotOf(node).isEmpty()));
+  }
+
+  long labeledAnswers() {
+    return labeled.size();
+  }
+
+  VersionModels models() {
+    return models;
+  }
+
+  /** The answers that a progress has promised. Only when every depot has closed for ever. */
+  Stream<Row> promisedBy(long progress) {
+    return progress == Time.NEVER
+        ? Stream.empty()
+        : models.owed().stream().filter(row -> models.isOwedBy(row, progress));
   }
 
   /** Only when every depot has closed for ever. */

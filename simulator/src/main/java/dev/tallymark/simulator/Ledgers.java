@@ -42,6 +42,11 @@ final class Ledgers {
     return List.copyOf(unread).stream();
   }
 
+  /** A ledger is lost with both disks of its site. */
+  void forget(DepotRecord depot) {
+    disclosed.remove(depot.name());
+  }
+
   private void watch(Envelope message) {
     if (message.topic() != Topic.DISCLOSURE) {
       return;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.fleet.Fleet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -53,11 +54,13 @@ final class Losses {
   void atOne(Machine<? extends Node> machine, Runnable harm) {
     Optional<DepotRecord> depot = cluster.depotOf(machine.name());
     if (depot.isPresent()) {
-      if (!depot.get().isMending() && !isSalvaging()) {
+      if (!depot.get().isMending() && !depot.get().wasRestored() && !isSalvaging()) {
         depot.get().setMending(true);
         harm.run();
         awaitMending(depot.get(), machine);
       }
+    } else if (isRestoringSite()) {
+      return; // that disk may be the only one to know that the backup is old
     } else if (cluster.expiresFacts() && cluster.copies().areShort()) {
       return; // the other twin may have the only copy
     } else if (!voters.contains(machine.name())) {
@@ -74,22 +77,40 @@ final class Losses {
 
   /** Does the harm to every tally node's disk, if it may be done. */
   void atAllTallies(Runnable harm) {
+    atAllTallies(cluster.depots().values(), harm);
+  }
+
+  /** The same, if the catalog can be had from these sites. Says whether it was done. */
+  boolean atAllTallies(Collection<DepotRecord> sites, Runnable harm) {
     long version = cluster.newestFleet().version();
     boolean copied =
         cluster.machines().stream().noneMatch(machine -> machine.disk().isCorrupt())
-            && cluster.depots().values().stream()
+            && sites.stream()
                 .flatMap(depot -> depot.machines().stream())
                 .allMatch(
                     machine ->
                         Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version()
                             == version);
-    if (copied && !cluster.expiresFacts()) {
-      salvaging = OptionalLong.of(version);
-      totalLosses++;
-      cluster.tallies().forEach(machine -> cluster.copies().lose(machine.name()));
-      harm.run();
-      behind.addAll(voters.size() > 1 ? voters : List.of());
+    if (!copied || cluster.expiresFacts() || isRestoringSite()) {
+      return false;
     }
+    salvaging = OptionalLong.of(version);
+    totalLosses++;
+    cluster.tallies().forEach(machine -> cluster.copies().lose(machine.name()));
+    harm.run();
+    behind.addAll(voters.size() > 1 ? voters : List.of());
+    return true;
+  }
+
+  /** Whether all disks of a site may be replaced by a backup. */
+  boolean allowsRestore(boolean backupIsWhole) {
+    return !isSalvaging()
+        && (backupIsWhole || !(cluster.expiresFacts() || cluster.copies().wasAnyLost()));
+  }
+
+  private boolean isRestoringSite() {
+    return cluster.depots().values().stream()
+        .anyMatch(depot -> depot.isRestoring() && !depot.isLost());
   }
 
   /** Its versions leap whenever the catalog falls back on a copy. */

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
@@ -121,6 +124,7 @@ final class NewVersions {
             !(outcome instanceof ReplaceOutcome.Silent
                 || outcome instanceof ReplaceOutcome.Unsure
                 || outcome instanceof ReplaceOutcome.TooFewDepots
+                || outcome instanceof ReplaceOutcome.SwitchedOff
                 || outcome instanceof ReplaceOutcome.Unknown
                 || outcome instanceof ReplaceOutcome.Refused),
         outcome -> {
@@ -133,11 +137,22 @@ final class NewVersions {
             }
             case ReplaceOutcome.TooLate _, ReplaceOutcome.Closed _, ReplaceOutcome.FarAhead _ ->
                 counts.merge(kind + " too late", 1L, Long::sum);
-            case ReplaceOutcome.CannotStart _ ->
-                counts.merge(kind + " that cannot start", 1L, Long::sum);
+            case ReplaceOutcome.CannotStart(var reasons) -> {
+              Violation.check(
+                  reasons.values().stream().allMatch(this::mayKeepFromStarting),
+                  "a good version is not refused",
+                  reasons);
+              counts.merge(kind + " that cannot start", 1L, Long::sum);
+            }
             default -> {}
           }
         });
+  }
+
+  private boolean mayKeepFromStarting(String reason) {
+    Retention retention = cluster.newestFleet().retention();
+    return reason.contains("expired")
+        && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
   }
 
   /** A little before or after the time that the scripts will have reached, or none. */
@@ -162,8 +177,10 @@ final class NewVersions {
                               Math.abs(Long.parseLong(number.group()) + dice.between(-2, 2)))
                           : number.group());
       var layout = new Layout.Fleet(shape.shards(), program.options().localWork());
+      var source = new Source(program.name(), text);
       if (!text.equals(program.source())
-          && Compiler.compile(workload.schema(), new Source(program.name(), text), layout)
+          && new CompileBudget()
+              .limit(source, () -> Compiler.compile(workload.schema(), source, layout))
               .value()
               .isPresent()) {
         return text;

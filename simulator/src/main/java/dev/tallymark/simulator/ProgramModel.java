@@ -31,17 +31,23 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What one source means on one set of tables, by the naive oracle and by a single engine. */
 final class ProgramModel {
   private record Model(List<Fact> facts, long horizon, Set<Row> rows) {}
 
+  /** What only a negation, an aggregate, a state or a tick has. */
+  private static final Pattern WAITS = Pattern.compile("![^=]|@|: *\\{|tick");
+
   private final Cluster cluster;
   private final ProgramVersion version;
   private final long since;
   private final Map<String, List<List<Object>>> statics;
   private final Oracle oracle;
+  private final boolean mayWait;
   private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
   private final Map<Long, Set<Row>> finals = new HashMap<>();
   private final Map<List<Long>, Set<Row>> between = new HashMap<>();
@@ -58,6 +64,7 @@ final class ProgramModel {
     this.version = version;
     this.since = since;
     this.statics = statics;
+    mayWait = WAITS.matcher(version.source()).find();
     Schema schema = Revisions.schema(version.schemaRevision());
     var seen = new TreeMap<>(statics);
     seen.replaceAll(
@@ -118,14 +125,37 @@ final class ProgramModel {
   /**
    * Whether it follows from the facts up to a time, and needs no later close. A row may have
    * several derivations, and only an engine knows what each needs, so one engine must agree with
-   * the oracle.
+   * the oracle. Rules that never wait are judged by the oracle alone.
    */
   boolean isFinalThrough(Row row, long through) {
-    return followingFrom(through).contains(row) && coveredBy(through).contains(row);
+    return followingFrom(through).contains(row) && (!mayWait || coveredBy(through).contains(row));
+  }
+
+  /** The answers that a run between two times can give from what has been heard of the depots. */
+  Set<Row> givenFrom(Heard heard, long start, long until) {
+    Schema schema = Revisions.schema(version.schemaRevision());
+    Compiler.Compiled compiled = planFrom(start);
+    return run(
+        compiled.plan(),
+        Math.max(since, compiled.lookBack().earliest()),
+        heard.facts().stream().filter(fact -> schema.streamNumber(fact.stream()) >= 0).toList(),
+        heard.cut(schema.streams().size()),
+        stamp -> stamp == Time.NEVER ? start == Time.NEVER : start < stamp && stamp <= until);
   }
 
   /** What one engine gives for the whole program, on the facts and closes up to a time. */
   private Set<Row> finalThrough(Plan plan, long firstFact, long start, long through) {
+    var cut =
+        new Cut(
+            new Roster(cluster.depots().keySet()),
+            Revisions.schema(version.schemaRevision()).streams().size(),
+            Math.min(horizon(), through),
+            (_, _) -> through);
+    return run(
+        plan, firstFact, factsThrough(through), cut, stamp -> stamp == Time.NEVER || stamp > start);
+  }
+
+  private Set<Row> run(Plan plan, long firstFact, List<Fact> facts, Cut cut, LongPredicate stamps) {
     Genesis genesis = cluster.genesis().atRevision(version.schemaRevision());
     Stage stage = plan.stages().getFirst();
     var rows = new HashSet<Row>();
@@ -133,25 +163,19 @@ final class ProgramModel {
         Engines.create(
             new Engine.Setup(genesis.schema(), stage, tuples(), firstFact),
             (send, tuple) -> {
-              if (tuple.stamp() == Time.NEVER || tuple.stamp() > start) {
+              if (stamps.test(tuple.stamp())) {
                 int output = ((Send.Answer) stage.sends().get(send)).output();
                 rows.add(rowOf(plan.outputs().get(output), tuple.values()));
               }
             });
-    factsThrough(through)
-        .forEach(
-            fact ->
-                engine.fact(
-                    genesis.schema().streamNumber(fact.stream()),
-                    Values.encode(
-                        Revisions.seenIn(genesis.schema(), fact.stream(), fact.values()))));
-    engine.advance(
-        new Cut(
-            new Roster(cluster.depots().keySet()),
-            genesis.schema().streams().size(),
-            Math.min(horizon(), through),
-            (_, _) -> through));
-    return engine.run(Long.MAX_VALUE) ? rows : Set.of();
+    facts.forEach(
+        fact ->
+            engine.fact(
+                genesis.schema().streamNumber(fact.stream()),
+                Values.encode(Revisions.seenIn(genesis.schema(), fact.stream(), fact.values()))));
+    engine.advance(cut);
+    Violation.check(engine.run(Long.MAX_VALUE), "one engine comes to an end", version.source());
+    return rows;
   }
 
   Plan planInOneProcess() {

@@ -49,7 +49,7 @@ final class Scanner {
   }
 
   boolean isIdle() {
-    return underWay == 0;
+    return underWay == 0 || depot.isLost();
   }
 
   /** The facts are of one stream. */
@@ -76,6 +76,32 @@ final class Scanner {
                   done.accept(reply);
                 }),
         _ -> then.run());
+  }
+
+  /** Asks until the depot says that it may be switched off. */
+  void closeAhead(long through, Runnable mayBeSwitchedOff) {
+    untilDefinite(
+        (node, done) ->
+            node.closeAhead(
+                through,
+                Depot.ALL_STREAMS,
+                reply -> {
+                  depot.follow(node.log());
+                  done.accept(reply);
+                }),
+        reply -> {
+          Violation.check(
+              reply instanceof Depot.ClosedAheadReply
+                  && ALL_STREAMS.stream().allMatch(stream -> depot.closed(stream) >= through),
+              "a close ahead is committed",
+              depot.name(),
+              reply);
+          if (((Depot.ClosedAheadReply) reply).saved()) {
+            mayBeSwitchedOff.run();
+          } else {
+            closeAhead(through, mayBeSwitchedOff);
+          }
+        });
   }
 
   void setClock(long delay, OptionalLong allowanceMillis, Runnable then) {
@@ -259,6 +285,9 @@ final class Scanner {
   }
 
   private void attempt(Call call, Consumer<Depot.Reply> then) {
+    if (depot.isLost()) {
+      return;
+    }
     boolean[] over = {false};
     boolean[] answered = {false};
     Consumer<Runnable> once =

@@ -17,11 +17,13 @@ final class Script {
   private record Step(long at, Consumer<Runnable> call) {}
 
   private final World world;
+  private final DepotRecord site;
   private final Deque<Step> steps = new ArrayDeque<>();
 
   Script(World world, Dice dice, Shape shape, Workload workload, Scanner scanner) {
     this.world = world;
-    String depot = scanner.depot().name();
+    site = scanner.depot();
+    String depot = site.name();
     // The first depot stays, since a newcomer needs a sponsor that is still open.
     boolean leaves = !depot.equals(SmallFleet.depot(0)) && dice.percent(15);
     int last = leaves ? dice.between(0, Workload.LAST) : Workload.LAST;
@@ -65,8 +67,12 @@ final class Script {
     next();
   }
 
+  DepotRecord depot() {
+    return site;
+  }
+
   boolean isDone() {
-    return steps.isEmpty();
+    return steps.isEmpty() || site.isLost();
   }
 
   private void next() {

@@ -15,10 +15,12 @@ import java.util.stream.IntStream;
 
 /** Checks that answers wait for their needs, and that their evidence is what the depots hold. */
 final class Seals {
+  private record Reliance(Need.Part part, List<String> writtenOff) {}
+
   private final Cluster cluster;
 
   /** The step of the world at which an answer first relied on each. */
-  private final Map<Need.Part, Long> reliedOn = new LinkedHashMap<>();
+  private final Map<Reliance, Long> reliedOn = new LinkedHashMap<>();
 
   private final Map<String, Need> named = new LinkedHashMap<>();
 
@@ -32,9 +34,20 @@ final class Seals {
 
   void answered(Judge.Row row, Tally.Answer answer, Tally at) {
     long step = cluster.world().steps();
+    List<String> writtenOff = answer.need().writtenOff();
+    for (String depot : writtenOff) {
+      Violation.check(
+          cluster.isWrittenOff(depot)
+              && answer.need().parts().stream()
+                  .flatMap(part -> depotsOf(part).stream())
+                  .anyMatch(needed -> needed.name().equals(depot)),
+          "a label names a site that is written off, and that the answer needed",
+          row,
+          answer.need());
+    }
     for (Need.Part part : answer.need().parts()) {
-      if (reliedOn.putIfAbsent(part, step) == null) {
-        for (DepotRecord depot : depotsOf(part)) {
+      if (reliedOn.putIfAbsent(new Reliance(part, writtenOff), step) == null) {
+        for (DepotRecord depot : depotsOf(part, writtenOff)) {
           boolean founding = cluster.genesis().fleet().sites().containsKey(depot.name());
           Violation.check(
               !founding || depot.hadClosed(part.stream(), part.through(), step),
@@ -75,6 +88,7 @@ final class Seals {
     long closed =
         cluster.genesis().fleet().sites().keySet().stream()
             .map(cluster.depots()::get)
+            .filter(depot -> !depot.isLost())
             .mapToLong(
                 depot ->
                     IntStream.range(0, Revisions.NEWEST.streams().size())
@@ -98,8 +112,9 @@ final class Seals {
   /** A newcomer had closed too, or else it joined after every time that was relied on (I7). */
   void checkNewcomers() {
     reliedOn.forEach(
-        (part, step) -> {
-          for (DepotRecord depot : depotsOf(part)) {
+        (reliance, step) -> {
+          Need.Part part = reliance.part();
+          for (DepotRecord depot : depotsOf(part, reliance.writtenOff())) {
             Violation.check(
                 depot.hadClosed(part.stream(), part.through(), step)
                     || joinedAt(depot) >= part.through(),
@@ -108,6 +123,11 @@ final class Seals {
                 depot.name());
           }
         });
+  }
+
+  /** The evidence of the seals so far may be lost, so only that of later answers is demanded. */
+  void forget() {
+    named.clear();
   }
 
   /** Whether the node has the evidence of every seal. It fails if any that it has is wrong. */
@@ -147,7 +167,7 @@ final class Seals {
       through.put(List.of(depot.name(), stream), mark.through());
     }
     for (Need.Part part : need.parts()) {
-      for (DepotRecord depot : depotsOf(part)) {
+      for (DepotRecord depot : depotsOf(part, need.writtenOff())) {
         boolean admitted = site(depot).filter(site -> site.joinedAt().isPresent()).isPresent();
         Violation.check(
             !admitted
@@ -160,6 +180,10 @@ final class Seals {
             marks);
       }
     }
+  }
+
+  private List<DepotRecord> depotsOf(Need.Part part, List<String> writtenOff) {
+    return depotsOf(part).stream().filter(depot -> !writtenOff.contains(depot.name())).toList();
   }
 
   private List<DepotRecord> depotsOf(Need.Part part) {

@@ -63,6 +63,7 @@ public final class Simulation {
   private final SchemaGrowth growth;
   private final NewVersions versions;
   private final Turnover turnover;
+  private final Drills drills;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -76,7 +77,7 @@ public final class Simulation {
     dice = new Dice(world.random());
     shape = Shape.draw(dice.split(), depots);
     world.limitSteps(MAX_OTHER_STEPS + MAX_STEPS_A_DEPOT * shape.depots());
-    workload = new Workload(shape, dice.split(), seed >= Workload.FIRST_BLINDED_SEED);
+    workload = new Workload(shape, dice.split(), Drills.isBlinded(seed));
     cluster = new Cluster(world, workload.genesis(Expiries.draw(seed, shape)));
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);
@@ -92,6 +93,7 @@ public final class Simulation {
         new SchemaGrowth(
             seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
+    drills = new Drills(seed, cluster, shape, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
     versions = new NewVersions(seed, cluster, workload, operator, shape, this::tell);
   }
@@ -150,12 +152,16 @@ public final class Simulation {
     versions.scheduleTables();
     turnover.start();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
+    drills.start(workload, depot -> requireNonNull(scanners.get(depot)), losses, ledgers);
     world.run(shape.millis());
     seen.put(
         "answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
 
     tell("healing");
     nemesis.heal();
+    drills.healed();
+    await("what the operator has begun comes to an end", 3L * shape.millis(), drills::underWay);
+    drills.silence().ifPresent(this::demandAnswersDuring);
     recover();
     losses.checkNothingElseWasLost();
     closeAndAwaitProgress();
@@ -174,6 +180,13 @@ public final class Simulation {
     cluster.depots().values().forEach(auditor::ask);
     await("every depot counts its facts again", 0, auditor::unanswered);
     await("every depot shows its ledger", 0, ledgers::unchecked);
+    await(
+        "every node has the same answers",
+        0,
+        () ->
+            judges.stream()
+                .filter(judge -> !judge.isRemoved())
+                .flatMap(judge -> Comparison.differences(cluster, judge)));
   }
 
   private void open(DepotRecord depot) {
@@ -368,6 +381,63 @@ public final class Simulation {
         });
   }
 
+  private void demandAnswersDuring(Silence silence) {
+    // A newcomer may have to wait for the silent depot, if that is its sponsor.
+    List<DepotRecord> others =
+        cluster.genesis().fleet().sites().keySet().stream()
+            .map(depot -> requireNonNull(cluster.depots().get(depot)))
+            .filter(depot -> !depot.equals(silence.depot()))
+            .toList();
+    await(
+        "a silent depot holds up no call at the others",
+        3L * shape.millis(),
+        () ->
+            Stream.concat(
+                Stream.of("the operator").filter(_ -> !operator.hasMadeItsChanges()),
+                scripts.stream()
+                    .filter(script -> others.contains(script.depot()) && !script.isDone())
+                    .map(script -> script.depot().name())));
+    if (!shape.wallClock()) {
+      List<Scanner> closing =
+          scanners.values().stream().filter(one -> others.contains(one.depot())).toList();
+      closing.forEach(scanner -> scanner.close(Workload.LAST, Scanner.ALL_STREAMS, () -> {}));
+      await(
+          "a silent depot holds up no call at the others",
+          0,
+          () -> closing.stream().filter(one -> !one.isIdle()).map(one -> one.depot().name()));
+    }
+    tell("demanding answers");
+    List<Subscriber> atEveryNode = subscribeAtEveryNode();
+    Silence.Demand demand = silence.demand();
+    await(
+        "a silent depot delays only the answers that need it",
+        0,
+        () ->
+            atEveryNode.stream()
+                .filter(one -> one.isAtOneOf(cluster.tallies()))
+                .flatMap(demand::unmetFor));
+    await(
+        "a silent depot keeps no tally node from serving",
+        0,
+        () -> cluster.tallies().stream().filter(one -> !Cluster.serves(one)).map(Machine::name));
+    atEveryNode.forEach(Subscriber::leave);
+    subscribers.removeAll(atEveryNode);
+    silence.end();
+  }
+
+  private List<Subscriber> subscribeAtEveryNode() {
+    var added = new ArrayList<Subscriber>();
+    for (Judge judge : judges.stream().filter(judge -> !judge.isRemoved()).toList()) {
+      cluster
+          .tallies()
+          .forEach(
+              machine -> added.add(new Subscriber(world, dice.split(), judge, List.of(machine))));
+    }
+    added.forEach(Subscriber::settleDown);
+    subscribers.addAll(added);
+    return added;
+  }
+
   private void recover() {
     // The scripts and the operator may have as much of their day left as a day is long.
     await(
@@ -443,7 +513,9 @@ public final class Simulation {
     DepotRecord depot = cluster.depots().get(shown.name());
     for (int stream = 0; stream < shown.closes().size(); stream++) {
       Violation.check(
-          depot != null && shown.closes().get(stream).mark().through() <= depot.closed(stream),
+          depot != null
+              && (depot.isLost()
+                  || shown.closes().get(stream).mark().through() <= depot.closed(stream)),
           "a close that is shown was made",
           shown);
     }
@@ -507,13 +579,8 @@ public final class Simulation {
     Violation.check(
         running.size() == cluster.newestFleet().programs().size(),
         "the catalog has the programs that were added and not removed");
-    for (Judge judge : running) {
-      cluster
-          .tallies()
-          .forEach(
-              machine ->
-                  subscribers.add(new Subscriber(world, dice.split(), judge, List.of(machine))));
-    }
+    running.stream().filter(Judge::mayHaveLostAnswers).forEach(judge -> judge.seals().forget());
+    subscribeAtEveryNode();
     subscribers.forEach(Subscriber::settleDown);
     judges.forEach(Judge::checkWhatCame);
     await(
@@ -524,12 +591,14 @@ public final class Simulation {
                 .filter(one -> !one.judge().isRemoved())
                 .flatMap(
                     one ->
-                        one.judge().model().stream()
-                            .filter(
-                                row ->
-                                    !one.rows().contains(row)
-                                        && !one.judge().mayHaveExpired(row, one.expiredThrough()))
+                        Stream.concat(
+                                one.judge().model().stream(), one.judge().delivered().stream())
+                            .filter(one::lacks)
                             .map(row -> row + " is missing for " + one)));
+    for (Subscriber one : subscribers) {
+      List<Judge.Row> lacking = one.judge().isRemoved() ? one.lacking().toList() : List.of();
+      Violation.check(lacking.isEmpty(), "progress is honest", lacking, one);
+    }
     // Time for an answer too many.
     world.run(2_000);
     judges.forEach(Judge::checkWhatCame);
@@ -613,6 +682,10 @@ public final class Simulation {
         "answers of later versions",
         judges.stream().mapToLong(Judge::answersOfLaterVersions).sum());
     turnover.report(seen);
+    drills.report(seen);
+    if (cluster.hasLostSite()) {
+      seen.put("answers labeled", judges.stream().mapToLong(Judge::labeledAnswers).sum());
+    }
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

@@ -5,31 +5,49 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client of one program's answers. When its connection ends it resumes at any of its nodes. */
 final class Subscriber {
   private static final long LOOK_MILLIS = 250;
 
+  /** A cursor names no more answers that ran ahead of its progress. */
+  private static final int MOST_NAMED = 512;
+
+  private record Receipt(long stamp, int version) {}
+
   private final World world;
   private final Dice dice;
   private final Judge judge;
   private final List<Machine<Node.AtTally>> nodes;
-  private final Set<Judge.Row> rows = new HashSet<>();
+  private final Map<Judge.Row, Receipt> rows = new HashMap<>();
 
   /** The chance, at each look, that it drops a connection which is still good. */
   private int restlessness;
 
   private Optional<String> cursor = Optional.empty();
   private long progress = Time.NEVER;
+
+  /** The furthest that rested on no write-off. */
+  private long fullProgress = Time.NEVER;
+
+  /**
+   * The rows that a progress has followed on their own connection, so that cursors know of them.
+   */
+  private final Set<Judge.Row> known = new HashSet<>();
+
   private long expiredThrough = Time.NEVER;
   private @Nullable Connection connection;
   private boolean ended;
+  private boolean left;
 
   Subscriber(World world, Dice dice, Judge judge, List<Machine<Node.AtTally>> nodes) {
     this.world = world;
@@ -45,7 +63,7 @@ final class Subscriber {
   }
 
   Set<Judge.Row> rows() {
-    return rows;
+    return rows.keySet();
   }
 
   long progress() {
@@ -57,8 +75,30 @@ final class Subscriber {
     return expiredThrough;
   }
 
+  /** The answers that it lacks in spite of its progress. Only when all have closed for ever. */
+  Stream<Judge.Row> lacking() {
+    return judge.promisedBy(fullProgress).filter(this::lacks);
+  }
+
+  /** Only when every depot has closed for ever. */
+  boolean lacks(Judge.Row row) {
+    return !rows.containsKey(row) && !judge.mayHaveExpired(row, expiredThrough);
+  }
+
   boolean hasEnded() {
     return ended;
+  }
+
+  boolean isAtOneOf(List<Machine<Node.AtTally>> machines) {
+    return nodes.stream().anyMatch(machines::contains);
+  }
+
+  void leave() {
+    if (connection != null) {
+      connection.act(Tally.Subscription::cancel);
+    }
+    connection = null;
+    left = true;
   }
 
   void settleDown() {
@@ -75,6 +115,9 @@ final class Subscriber {
   }
 
   private void look() {
+    if (left) {
+      return;
+    }
     Connection old = connection;
     if (old != null
         && (!old.machine.isUp()
@@ -98,6 +141,33 @@ final class Subscriber {
     if (!ended) {
       world.after(LOOK_MILLIS, this::look);
     }
+  }
+
+  private void checkIsAboveProgress(Judge.Row row, Tally.Answer answer) {
+    Violation.check(
+        answer.stamp() == Time.NEVER || answer.stamp() > progress,
+        "no new answer comes below a progress",
+        row,
+        answer.stamp(),
+        this);
+  }
+
+  /** What came before the last progress comes again only in the cases that the interface names. */
+  private void checkRepeat(Judge.Row row, Receipt first, Tally.Answer again) {
+    boolean covered = again.stamp() != Time.NEVER && again.stamp() <= progress;
+    boolean derivedTwice =
+        first.stamp <= progress
+            && (again.stamp() != first.stamp || again.version() != first.version);
+    boolean tooManyAhead =
+        rows.values().stream().filter(one -> one.stamp > progress).count() > MOST_NAMED;
+    Violation.check(
+        !covered && (!known.contains(row) || derivedTwice || tooManyAhead),
+        "an answer from before the last progress does not come again",
+        row,
+        first,
+        again.stamp(),
+        again.version(),
+        this);
   }
 
   private final class Connection {
@@ -163,8 +233,12 @@ final class Subscriber {
         case Tally.Answer answer -> {
           Judge.Row row = judge.answered(answer, tally);
           Violation.check(seen.add(row), "no answer comes twice on one connection", row);
-          if (rows.add(row)) {
-            judge.cameAfter(progress, expiredThrough, row);
+          var receipt = new Receipt(answer.stamp(), answer.version());
+          if (rows.putIfAbsent(row, receipt) instanceof Receipt first) {
+            checkRepeat(row, first, answer);
+          } else {
+            judge.cameAfter(fullProgress, expiredThrough, row);
+            checkIsAboveProgress(row, answer);
           }
         }
         case Tally.Expired(long through, _) -> {
@@ -172,11 +246,13 @@ final class Subscriber {
           expiredThrough = Math.max(expiredThrough, through);
         }
         case Tally.Status status -> status.suspended().ifPresent(judge::suspended);
-        case Tally.Progress(long through, _, _) -> {
+        case Tally.Progress(long through, List<String> writtenOff, _) -> {
           Violation.check(
               through >= told, "progress never goes back on one connection", through, told);
           told = through;
           progress = Math.max(progress, through);
+          fullProgress = writtenOff.isEmpty() ? Math.max(fullProgress, through) : fullProgress;
+          known.addAll(seen);
         }
       }
       if (!event.cursor().isEmpty()) {

@@ -74,6 +74,7 @@ final class Turnover {
     if (changes == 0) {
       return;
     }
+    DepotRecord site = requireNonNull(cluster.depots().get(depot));
     Consumer<Fleet> next = _ -> changeSpares(depot, changes - 1);
     List<String> spares = requireNonNull(cluster.newestFleet().sites().get(depot)).spares();
     long delay = dice.between(0, shape.millis() / 4);
@@ -90,11 +91,14 @@ final class Turnover {
         fleet -> {
           tell.accept(spare + " is added");
           sparesAdded++;
-          Machine<Node.AtDepot> machine =
-              cluster.addDepotNode(requireNonNull(cluster.depots().get(depot)), spare);
+          Machine<Node.AtDepot> machine = cluster.addDepotNode(site, spare);
           cluster.world().after(dice.upToOneOf(0, 1_000), machine::start);
+          if (site.isLost()) {
+            cluster.destroy(site);
+          }
           next.accept(fleet);
-        });
+        },
+        _ -> {});
   }
 
   private void switchOff(String node) {

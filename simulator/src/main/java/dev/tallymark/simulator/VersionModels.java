@@ -48,6 +48,18 @@ final class VersionModels {
     return model(version, version.from(), lastFleet());
   }
 
+  /** The rows that are final by what has been heard, under the versions that there are now. */
+  Set<Row> dueFrom(Heard heard) {
+    var due = new LinkedHashSet<Row>();
+    stretchesNow().forEach(one -> due.addAll(one.model.givenFrom(heard, one.after, one.through)));
+    return due;
+  }
+
+  /** It changes whenever a version or a table is added. */
+  List<Integer> revision() {
+    return List.of(history().getLast().number(), lastFleet().revisions().tables().size());
+  }
+
   /**
    * The rows that must come. This and all that follows only when every depot has closed for ever.
    */
@@ -134,32 +146,35 @@ final class VersionModels {
 
   private List<Stretch> stretches() {
     if (stretches == null) {
-      Fleet fleet = lastFleet();
-      var sources = new TreeMap<Long, ProgramVersion>();
-      sources.put(program.requestedStart().start(), history().getFirst());
-      for (ProgramVersion version : history()) {
-        if (version.cause() == ProgramVersion.Cause.REPLACED) {
-          sources.tailMap(version.from()).clear();
-          sources.put(version.from(), version);
-        }
-      }
-      var times = new TreeSet<>(sources.keySet());
-      fleet
-          .revisions()
-          .tables()
-          .values()
-          .forEach(table -> times.add(Math.max(table.from(), sources.firstKey())));
-      stretches =
-          times.stream()
-              .map(
-                  time ->
-                      new Stretch(
-                          time,
-                          Objects.requireNonNullElse(times.higher(time), Time.FOR_EVER),
-                          model(sources.floorEntry(time).getValue(), time, fleet)))
-              .toList();
+      stretches = stretchesNow();
     }
     return stretches;
+  }
+
+  private List<Stretch> stretchesNow() {
+    Fleet fleet = lastFleet();
+    var sources = new TreeMap<Long, ProgramVersion>();
+    sources.put(program.requestedStart().start(), history().getFirst());
+    for (ProgramVersion version : history()) {
+      if (version.cause() == ProgramVersion.Cause.REPLACED) {
+        sources.tailMap(version.from()).clear();
+        sources.put(version.from(), version);
+      }
+    }
+    var times = new TreeSet<>(sources.keySet());
+    fleet
+        .revisions()
+        .tables()
+        .values()
+        .forEach(table -> times.add(Math.max(table.from(), sources.firstKey())));
+    return times.stream()
+        .map(
+            time ->
+                new Stretch(
+                    time,
+                    Objects.requireNonNullElse(times.higher(time), Time.FOR_EVER),
+                    model(sources.floorEntry(time).getValue(), time, fleet)))
+        .toList();
   }
 
   private ProgramModel model(ProgramVersion version, long after, Fleet fleet) {

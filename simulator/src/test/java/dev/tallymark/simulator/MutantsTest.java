@@ -103,8 +103,14 @@ class MutantsTest {
 
   private static Optional<String> run(MutatedSystem system, String check, int seeds)
       throws ReflectiveOperationException {
+    if (check.startsWith(Mutant.DRILLS)) {
+      return system.simulate(
+          Drills.FIRST_SEED,
+          Math.min(seeds, DrillsTest.SEEDS),
+          check.substring(Mutant.DRILLS.length()).strip());
+    }
     return check.startsWith(Mutant.SEEDS)
-        ? system.simulate(seeds, check.substring(Mutant.SEEDS.length()).strip())
+        ? system.simulate(0, seeds, check.substring(Mutant.SEEDS.length()).strip())
         : system.test(check);
   }
 }

@@ -60,7 +60,7 @@ final class MutatedSystem extends ClassLoader {
                 checks.stream()
                     .map(
                         check ->
-                            check.startsWith(Mutant.SEEDS) ? "simulator" : check.split("/")[0]))
+                            check.startsWith(Mutant.SEEDS) || check.startsWith(Mutant.DRILLS) ? "simulator" : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)
             .min()
             .orElseThrow();
@@ -103,8 +103,9 @@ final class MutatedSystem extends ClassLoader {
   /**
    * The first seed that breaks a promise with these first words. A mere exception does not count.
    */
-  Optional<String> simulate(int seeds, String promise) throws ReflectiveOperationException {
-    for (long seed = 0; seed < seeds; seed++) {
+  Optional<String> simulate(long first, int seeds, String promise)
+      throws ReflectiveOperationException {
+    for (long seed = first; seed < first + seeds; seed++) {
       if (failureOf(seed).orElse(null) instanceof AssertionError broken
           && String.valueOf(broken.getMessage()).startsWith(promise)) {
         return Optional.of("seed " + seed + ": " + broken.getMessage());

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * <p>Whatever follows from a tick waits for a close at or after it. So no tick is of use beyond the
  * furthest of the closes that such rules wait for, however far ahead some other depot has closed.
  * The engines are given a cut with that horizon, so they keep all that a later tick may meet.
+ * A plan with {@link StreamedTicks} is the exception, and has no limit.
  *
  * <p>That limit depends on the plan and the cut alone, and rises with the cut. So a stage never
  * counts on a tick that an earlier stage, at any shard, has not made.
@@ -63,7 +64,8 @@ final class TickLimit {
     plan = planned.plan();
     this.clock = clock;
     this.closesByClock = closesByClock;
-    closes = plan.ticks() ? closesAroundTicks(plan) : List.of();
+    boolean limited = plan.ticks() && (isProbe(planned) || !StreamedTicks.areIn(plan));
+    closes = limited ? closesAroundTicks(plan) : List.of();
     boolean inSteps = areUneven(closes) && !isProbe(planned);
     stepsAheadOfLaterStages = inSteps && passesTicksOn(plan);
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
@@ -271,7 +273,7 @@ final class TickLimit {
     return !(send instanceof Send.Answer) && relations.contains(send.relation());
   }
 
-  private static List<Step> stepsOf(List<Stage> stages) {
+  static List<Step> stepsOf(List<Stage> stages) {
     return stages.stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream).toList();
   }
 
@@ -322,7 +324,7 @@ final class TickLimit {
     return Literals.atoms(body).stream().map(Literal.Atom::relation);
   }
 
-  private static Stream<String> drivers(Step step) {
+  static Stream<String> drivers(Step step) {
     return step instanceof Step.Decide decide
         ? Stream.of(decide.candidate().relation())
         : reads(step);

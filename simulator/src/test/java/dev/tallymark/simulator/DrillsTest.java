@@ -1,0 +1,32 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+/** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
+class DrillsTest {
+  static final int SEEDS = 80;
+
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  @Test
+  void everyPromiseIsKeptBesideSilentLostAndRestoredSites() throws InterruptedException {
+    Campaign campaign =
+        Campaign.run(Drills.FIRST_SEED, SEEDS, OptionalInt.empty(), THREADS, _ -> {});
+    assertThat(
+            campaign.failures().stream()
+                .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))
+        .isEmpty();
+    assertThat(campaign.seen())
+        .extractingByKeys(
+            "answers demanded during a silence",
+            "answers demanded during a holiday",
+            "answers labeled",
+            "sites written off",
+            "whole backups restored",
+            "all tally disks put back")
+        .allSatisfy(count -> assertThat(count).isPositive());
+  }
+}
