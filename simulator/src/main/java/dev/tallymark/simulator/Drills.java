@@ -121,7 +121,7 @@ final class Drills {
   private void silence(Scanner scanner, Workload workload) {
     Silence.Kind kind =
         dice.percent(30) ? Silence.Kind.HOLIDAY : dice.among(List.of(Silence.Kind.values()));
-    var one = new Silence(cluster, scanner, kind, tell);
+    var one = new Silence(cluster, dice.split(), scanner, kind, tell);
     silence = Optional.of(one);
     int at = dice.between(0, shape.millis() - 1);
     int moment = (int) ((long) at * Workload.LAST / shape.millis());

@@ -133,7 +133,7 @@ final class Judge {
   boolean mayHaveExpired(Row row, long through) {
     return through != Time.NEVER
         && (models.followsFrom(row, through)
-            || (labeled.contains(row) && requireNonNull(leastStamps.get(row)) <= through));
+            || (labeled.contains(row) && leastStamp(row) <= through));
   }
 
   /** How many answers came from versions after the first. */
@@ -224,6 +224,11 @@ final class Judge {
         && (cluster.copies().wasAnyLost()
             || cluster.newestFleet().membership().removed().stream()
                 .anyMatch(node -> cluster.depotOf(node).isEmpty()));
+  }
+
+  /** Of all its derivations that anybody has been given. */
+  long leastStamp(Row row) {
+    return requireNonNull(leastStamps.get(row));
   }
 
   long labeledAnswers() {

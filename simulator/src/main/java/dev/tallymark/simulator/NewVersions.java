@@ -149,10 +149,12 @@ final class NewVersions {
         });
   }
 
+  /** The compiler may refuse a version beside its predecessors, though it accepts each alone. */
   private boolean mayKeepFromStarting(String reason) {
     Retention retention = cluster.newestFleet().retention();
-    return reason.contains("expired")
-        && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
+    return reason.contains("cannot be planned")
+        || (reason.contains("expired")
+            && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent()));
   }
 
   /** A little before or after the time that the scripts will have reached, or none. */

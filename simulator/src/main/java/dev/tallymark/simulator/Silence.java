@@ -35,6 +35,7 @@ final class Silence {
 
   private final Cluster cluster;
   private final World world;
+  private final Dice dice;
   private final Scanner scanner;
   private final DepotRecord depot;
   private final Kind kind;
@@ -44,8 +45,9 @@ final class Silence {
   private boolean begun;
   private boolean ended;
 
-  Silence(Cluster cluster, Scanner scanner, Kind kind, Consumer<String> tell) {
+  Silence(Cluster cluster, Dice dice, Scanner scanner, Kind kind, Consumer<String> tell) {
     this.cluster = cluster;
+    this.dice = dice;
     this.scanner = scanner;
     this.kind = kind;
     this.tell = tell;
@@ -84,6 +86,16 @@ final class Silence {
       depot.machines().forEach(Machine::unplug);
     }
     cut();
+    // Chance alone too seldom restarts both twins before their next checkpoints.
+    if (kind == Kind.HOLIDAY && dice.percent(60)) {
+      tell.accept("the tally nodes lose power");
+      for (Machine<Node.AtTally> machine : cluster.tallies()) {
+        if (machine.isUp()) {
+          machine.powerCut();
+          world.after(dice.upToOneOf(10, 1_000), machine::start);
+        }
+      }
+    }
   }
 
   /** To be called again after the network has been healed. */

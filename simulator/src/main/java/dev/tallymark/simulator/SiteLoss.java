@@ -56,6 +56,12 @@ final class SiteLoss {
     world = cluster.world();
     depot = scanner.depot();
     operator = new Operator(cluster, dice.split());
+    cluster.watch(
+        (_, _) ->
+            Violation.check(
+                !serves || site().status().lacks().isEmpty(),
+                "a site goes on only from a backup with all that the fleet has seen",
+                depot.name()));
   }
 
   /** Whether the site serves again, or its write-off holds. */

@@ -156,8 +156,8 @@ final class Subscriber {
   private void checkRepeat(Judge.Row row, Receipt first, Tally.Answer again) {
     boolean covered = again.stamp() != Time.NEVER && again.stamp() <= progress;
     boolean derivedTwice =
-        first.stamp <= progress
-            && (again.stamp() != first.stamp || again.version() != first.version);
+        (first.stamp <= progress && again.version() != first.version)
+            || (again.stamp() > progress && judge.leastStamp(row) <= progress);
     boolean tooManyAhead =
         rows.values().stream().filter(one -> one.stamp > progress).count() > MOST_NAMED;
     Violation.check(

@@ -60,7 +60,9 @@ final class MutatedSystem extends ClassLoader {
                 checks.stream()
                     .map(
                         check ->
-                            check.startsWith(Mutant.SEEDS) || check.startsWith(Mutant.DRILLS) ? "simulator" : check.split("/")[0]))
+                            check.startsWith(Mutant.SEEDS) || check.startsWith(Mutant.DRILLS)
+                                ? "simulator"
+                                : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)
             .min()
             .orElseThrow();

@@ -29,8 +29,8 @@ import java.util.stream.Stream;
  *
  * <p>Whatever follows from a tick waits for a close at or after it. So no tick is of use beyond the
  * furthest of the closes that such rules wait for, however far ahead some other depot has closed.
- * The engines are given a cut with that horizon, so they keep all that a later tick may meet.
- * A plan with {@link StreamedTicks} is the exception, and has no limit.
+ * The engines are given a cut with that horizon, so they keep all that a later tick may meet. A
+ * plan with {@link StreamedTicks} is the exception, and has no limit.
  *
  * <p>That limit depends on the plan and the cut alone, and rises with the cut. So a stage never
  * counts on a tick that an earlier stage, at any shard, has not made.
