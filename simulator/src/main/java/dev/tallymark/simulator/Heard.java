@@ -38,6 +38,11 @@ record Heard(List<Fact> facts, SortedMap<String, List<Long>> closes, long horizo
     return new Heard(facts, closes, horizon);
   }
 
+  /** How far every depot had closed every stream. */
+  long through() {
+    return closes.values().stream().flatMap(List::stream).reduce(Time.FOR_EVER, Math::min);
+  }
+
   Cut cut(int streams) {
     var roster = new Roster(closes.keySet());
     return new Cut(

@@ -142,11 +142,16 @@ final class Silence {
 
     /** A subscriber that has been told of an expiry cannot know what it has missed. */
     Stream<String> unmetFor(Subscriber subscriber) {
-      return subscriber.judge().isRemoved() || subscriber.expiredThrough() != Time.NEVER
-          ? Stream.empty()
-          : dueFor(subscriber.judge()).stream()
-              .filter(row -> !subscriber.rows().contains(row))
-              .map(row -> row + " is missing for " + subscriber);
+      Judge judge = subscriber.judge();
+      if (judge.isRemoved()) {
+        return Stream.empty();
+      }
+      if (subscriber.progress() < Math.min(fromAll.through(), fromAll.horizon()) && hasSavedHoliday(judge)) {
+        return Stream.of(subscriber + " is short of " + fromAll.through());
+      }
+      return dueFor(judge).stream()
+          .filter(row -> !subscriber.rows().contains(row) && subscriber.expiredThrough() == Time.NEVER)
+          .map(row -> row + " is missing for " + subscriber);
     }
 
     private Set<Judge.Row> dueFor(Judge judge) {
