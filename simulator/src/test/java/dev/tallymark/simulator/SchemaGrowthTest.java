@@ -14,10 +14,12 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.KnownSchema;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,11 @@ class SchemaGrowthTest {
     assertThat(CompiledProgram.compile(own, informed, StartPoint.at(HOUR)))
         .as("another plan")
         .isPresent();
+    // This thread still has the plan that it loaded before the schema grew.
+    Planned loaded =
+        CompletableFuture.supplyAsync(() -> Planned.of(own, informed), Thread.ofVirtual()::start)
+            .join();
+    assertThat(loaded.genesis().schema().revision()).as("its schema").isZero();
   }
 
   @Test
