@@ -114,7 +114,9 @@ final class Drills {
     if (dice.percent(50)) {
       world.after(at, loss::destroy);
     } else {
-      world.after(at, () -> loss.backUpAndLose(dice.upToOneOf(300, shape.millis() / 4, shape.millis() / 2)));
+      world.after(
+          at,
+          () -> loss.backUpAndLose(dice.upToOneOf(300, shape.millis() / 4, shape.millis() / 2)));
     }
   }
 

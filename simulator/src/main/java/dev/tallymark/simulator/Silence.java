@@ -146,11 +146,13 @@ final class Silence {
       if (judge.isRemoved()) {
         return Stream.empty();
       }
-      if (subscriber.progress() < Math.min(fromAll.through(), fromAll.horizon()) && hasSavedHoliday(judge)) {
+      if (subscriber.progress() < Math.min(fromAll.through(), fromAll.horizon())
+          && hasSavedHoliday(judge)) {
         return Stream.of(subscriber + " is short of " + fromAll.through());
       }
       return dueFor(judge).stream()
-          .filter(row -> !subscriber.rows().contains(row) && subscriber.expiredThrough() == Time.NEVER)
+          .filter(
+              row -> !subscriber.rows().contains(row) && subscriber.expiredThrough() == Time.NEVER)
           .map(row -> row + " is missing for " + subscriber);
     }
 
