@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +7,7 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** The only voter goes back to before a tally node joined, and no depot had heard of that node. */
 class ForgottenTallyTest {

@@ -29,9 +29,7 @@ record StoreOrigin(String lineage, String inode, String born) {
       String[] words =
           new String(Files.readAllBytes(directory.resolve(FILE)), UTF_8).split(" ", -1);
       return Optional.of(
-          words.length == 3
-              ? new StoreOrigin(words[0], words[1], words[2])
-              : DAMAGED);
+          words.length == 3 ? new StoreOrigin(words[0], words[1], words[2]) : DAMAGED);
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (IOException _) {

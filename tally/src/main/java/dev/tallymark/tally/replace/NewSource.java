@@ -36,6 +36,9 @@ public record NewSource(
     String author,
     long madeAt)
     implements Revision {
+  /** Ends the refusal of a source that needs a later schema, and would not be the same under it. */
+  public static final String OTHER_MEANING =
+      ". It counts whole facts or names all their columns, so check first what it means there";
 
   @Override
   public String relation() {
@@ -78,7 +81,7 @@ public record NewSource(
   }
 
   @Override
-  public long earliest(long highWater, List<Deployment> programs, Fleet fleet) {
+  public long earliest(long highWater, long seen, List<Deployment> programs, Fleet fleet) {
     return Math.max(highWater, programs.getFirst().requestedStart().start());
   }
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,11 +27,15 @@ public final class Witnesses {
   private static final long FENCE_ROUND_MILLIS = 50;
   private static final long FENCE_PATIENCE_MILLIS = 3_000;
   private static final long START_ROUND_MILLIS = 500;
+  private static final long ROLL_CALL_MILLIS = 1_000;
 
   private final Host host;
   private final Catalog catalog;
   private final Map<Long, BiConsumer<String, RevisionReport>> rounds = new HashMap<>();
   private boolean sure;
+
+  /** The report with the newest copy of the catalog that this node heard while it had no quorum. */
+  private Optional<RevisionReport> newest = Optional.empty();
 
   public Witnesses(Host host, Catalog catalog) {
     this.host = host;
@@ -51,6 +56,15 @@ public final class Witnesses {
     return sure;
   }
 
+  /** Whether another node's copy is newer than this one's, and no longer has the program. */
+  public boolean haveSeenRemoved(long origin) {
+    return newest
+        .filter(report -> report.version() > catalog.current().version())
+        .flatMap(RevisionReport::contents)
+        .filter(contents -> !contents.origins().has(origin))
+        .isPresent();
+  }
+
   /** A quorum has confirmed this node's copy of the catalog. */
   public void confirm() {
     sure = true;
@@ -60,8 +74,43 @@ public final class Witnesses {
   public void inquire(Runnable then) {
     long name = host.random().nextLong();
     var reports = new HashMap<String, RevisionReport>();
-    rounds.put(name, reports::put);
+    rounds.put(
+        name,
+        (from, report) -> {
+          reports.put(from, report);
+          if (report.contents().isPresent()
+              && report.version() > newest.map(RevisionReport::version).orElse(0L)) {
+            newest = Optional.of(report);
+          }
+        });
     inquire(name, reports, then);
+  }
+
+  /**
+   * Calls back once every tally node, and both members of each open site, have replied. Builds
+   * before version 3 of the wire format never do, so it tells when an upgrade from those is over.
+   */
+  public void awaitEveryNode(Runnable then) {
+    long name = host.random().nextLong();
+    var heard = new HashSet<String>();
+    rounds.put(name, (from, _) -> heard.add(from));
+    askEveryNode(name, heard, then);
+  }
+
+  private void askEveryNode(long name, Set<String> heard, Runnable then) {
+    List<String> unheard =
+        Stream.concat(
+                catalog.current().tallies().stream(),
+                openSites().stream().flatMap(Witnesses::members))
+            .filter(node -> !heard.contains(node))
+            .toList();
+    if (unheard.isEmpty()) {
+      rounds.remove(name);
+      then.run();
+    } else {
+      unheard.forEach(node -> ask(node, name, false));
+      host.clock().after(ROLL_CALL_MILLIS, () -> askEveryNode(name, heard, then));
+    }
   }
 
   /** Calls back once, and says whether enough sites have this version of the catalog on disk. */
@@ -93,7 +142,7 @@ public final class Witnesses {
       sites.stream()
           .flatMap(Witnesses::members)
           .filter(node -> !saved.contains(node))
-          .forEach(node -> ask(node, name));
+          .forEach(node -> ask(node, name, false));
       host.clock().after(FENCE_ROUND_MILLIS, () -> askSites(name, sites, saved, left - 1, finish));
     }
   }
@@ -114,7 +163,7 @@ public final class Witnesses {
       List<String> tallies = catalog.current().tallies();
       Stream.concat(tallies.stream(), openSites().stream().flatMap(Witnesses::members))
           .filter(node -> tallies.contains(node) || !reports.containsKey(node))
-          .forEach(node -> ask(node, name));
+          .forEach(node -> ask(node, name, true));
       host.clock().after(START_ROUND_MILLIS, () -> inquire(name, reports, then));
     }
   }
@@ -130,11 +179,35 @@ public final class Witnesses {
     long heard =
         sites.stream().filter(site -> members(site).anyMatch(reports::containsKey)).count();
     return 2 * heard > sites.size()
+        && coverNewerRosters(sites, reports)
         && reports.values().stream().allMatch(one -> one.lastRevision() <= fleet.version());
   }
 
-  private void ask(String node, long name) {
-    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name));
+  /**
+   * A fence is saved by half of the sites of its own time, and depots may have joined or left
+   * since.
+   */
+  private boolean coverNewerRosters(List<Site> sites, Map<String, RevisionReport> reports) {
+    long stillOpen =
+        sites.stream()
+            .map(
+                site ->
+                    members(site).flatMap(node -> Stream.ofNullable(reports.get(node))).toList())
+            .filter(
+                said ->
+                    !said.isEmpty()
+                        && said.stream()
+                            .flatMap(one -> one.contents().stream())
+                            .allMatch(RevisionReport.Contents::atOpenSite))
+            .count();
+    return reports.values().stream()
+        .filter(one -> one.version() > catalog.current().version())
+        .flatMap(one -> one.contents().stream())
+        .allMatch(contents -> contents.openSites() == 0 || 2 * stillOpen > contents.openSites());
+  }
+
+  private void ask(String node, long name, boolean withContents) {
+    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name, withContents));
   }
 
   private List<Site> openSites() {
