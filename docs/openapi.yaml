@@ -962,6 +962,7 @@ components:
         tuples: {type: integer, format: int64}
         bytes_from_depots: {type: integer, format: int64}
         undefined_results: {type: integer, format: int64}
+        waits_for_room: {type: boolean}
         backfill: {type: object, required: [depots_behind, through], properties: {depots_behind: {type: integer, format: int64}, through: {$ref: '#/components/schemas/Time'}}}
     Stop:
       type: object

@@ -7,7 +7,7 @@ All are in `LesserPromisesTest`, except where another class is named. Most entri
 | --- | --- | --- |
 | K27 | A stalled program cannot be replaced after every tally node has restarted. | Pinned by `aStalledProgramCanBeReplacedAfterEveryTallyNodeHasRestarted`. The program waits for a disclosure that never comes. One that its cap had suspended could be replaced. |
 | K27 | An outbox is never trimmed after two old disks. | Could not be reproduced. We put back two disks of the same age: a twin and a receiver of answers, and then four of the six pairs of nodes of two shards that feed each other. The outboxes were trimmed each time. Disks of different ages, and expired facts, were not tried. |
-| K30 | A capped program that waits for the catalog holds up its twin's checkpoint. | Pinned by `aCappedProgramThatWaitsForTheCatalogHoldsUpNoCheckpoint`, with a join. With `missing` and with a plain filter the twin went on writing its checkpoint. |
+| K30 | A capped program that waits for the catalog holds up its twin's checkpoint. | [Fixed](k30-a-capped-program-held-up-checkpoints.md). |
 | K32 | A flood of connections delays acks, and wide ids delay the critical lane. | Not reached. Both need real time. |
 | K33 | `why` has more values disclosed than it shows. | Pinned by `anExplanationDisclosesOnlyWhatItShows`: it shows 25 parcels, and 200 are disclosed. |
 | K33 | An old version's disclosures, a new disk's ledger, and a recursion that outlasts `offsite`. | Not reached. |

@@ -25,9 +25,22 @@ It waits for any other only from 80% of the memory, or of the memory and the dis
 
 That was too little under a small quota: `UnarrangedSpillTest` had its program suspended. So a program also waits once less than 4 MiB is free, and that test passes unchanged.
 
-**Not mended.** Beyond 80% a silent depot still holds back all of a large program, and a replacement of it gets 503 while some depot is made to wait.
-The same holds for the readers of an arrangement whose rows have no room. Taking more would get the program suspended, which stops the same answers and needs an operator.
-A depot has one place in its log for a whole program, so it cannot send for some rules only. `CrowdedPaceTest` has the first case as a known bug.
+## Third fix: the wait begins only when there is no room
 
-A first form of the test for a long silence began with 50,000 long answers, and its program was suspended under the old rule, under the new one, and with no silence at all.
-That workload does not fit its room, so the test now begins from an empty state.
+**Cause.** A fifth of all the room, however large the disk, was kept for what is on its way from the depots. Arrangements waited for a silent depot from four fifths of their disk, and for a moment whenever they had to spill.
+
+**Fix.** Programs wait for a silent depot only once the memory quota is used up, which happens only after the disk has stopped taking pages. What is on its way may overrun the quota by a quarter, and only while some depot is behind.
+Arrangements wait for it only when they cannot spill, or when the store is about to run short. Small arrangements and negligible lanes do not wait. The program shows `meters.waits_for_room`, and `waiting` names the depot.
+
+**Test.** `CrowdedPaceTest`, whose known bug passes unchanged, and its mutants. `SpillTest` passes unchanged.
+
+**Cost.** Programs can take 50% of the default heap during a silence, and not 40%. Tiny quotas and arrangements still keep 4 MiB free. A reply about meters has one more flag at its end.
+
+**What remains.** With no room at all the wait is still there. A program that has no room must either leave its next input in the depots' logs or lose its state, and the second stops the same answers and needs an operator.
+Rules that keep nothing could in principle go on. That needs a place in each log for each rule, where a depot has one for a program, and was not built. As a program of their own, such rules do go on.
+
+## State grew although every window was closed
+
+A program with 50,000 long answers was suspended for further facts that it did not keep. Symbols were collected only once a quarter more had come, and a collection moved only with new input.
+So the symbols of forgotten rows stayed while the new ones needed their room. An engine now also collects when it has forgotten an eighth of its rows, and goes on to the end.
+`CrowdedPaceTest` has that workload again, and checks that the state shrinks.

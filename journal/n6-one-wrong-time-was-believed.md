@@ -10,9 +10,9 @@ A rule that waits for a group of depots, or for one that its row names, may have
 
 With several shards the ticks are made in one stage and pile up in the next. So a stage also stops once it has passed 100,000 tuples of future ticks on, and the later stages are told only of the closes whose ticks it has made. `ask` takes the same steps.
 
-**Still open.** Under a manual clock, ticks before the time of day are made at once, and so are those that most depots have closed. To hold those back would let a silent depot delay answers that do not need it.
+Under a manual clock, ticks before the time of day, and those that most depots had closed, were still made at once. They are now made in steps too, until three quarters of the lane's memory quota are used. So a depot whose history is loaded first has its answers while there is room, and the rest wait where the program used to be suspended.
 
-**Test.** `WrongTimeTest` and `LimitedTicksTest`, which has the open case as a known bug.
+**Test.** `WrongTimeTest` and `LimitedTicksTest`. Its known bug demanded under 20 MiB of state, which would have held answers back while there was room. It now demands that the program is not suspended by a close that used to suspend it.
 
 **Cost.** A large program gives the answers for the future ticks of a depot that has closed ahead only as their time comes. Then there are those refusals. One such fact has its whole request refused, with the lines in `far_ahead`. Future facts that are already stored are copied once in each retention. The members of a site have one new kind of reply.
 

@@ -11,5 +11,8 @@
 **Cost.** Each watch of over 65,536 keys tests every row of its arrangement. A lone suspension now costs a copy of the twin, and holds up a move of its shard, without retention too.
 The memory quota can be exceeded by 3% of itself for each lower lane.
 
-**Not mended.** If each twin has suspended a different program, and that program's first facts have expired or a site is written off, an operator still has to resume it.
-Neither twin can then be copied without losing the only state of the other program. `NeedlessSuspensionTest` has this as a known bug.
+**Twins that each lack a program, after expiry (K27).** A program whose first facts had expired was never evaluated afresh. The twin now resumes it from its last `progress`, as an operator would. If that works for one of the two, the twin that lacked it can be copied, which mends the other.
+The known bug in `NeedlessSuspensionTest` blamed each program for ever, so that no copy could have helped. Its cause now passes, and it also checks the answers.
+
+**Not mended.** If the look-back of both programs has expired, or a site is written off, each twin has the only state of one program, and the two checkpoints would have to be merged.
+They differ in their arrangements and in their places in other shards' outboxes, so we did not build that. Nothing is lost, and each program goes on at one twin. `NeedlessSuspensionTest` has this as a known bug.

@@ -10,7 +10,14 @@ The audit log cuts addresses short and sums up floods of forbidden calls. Once i
 **Test.** `AnswersFillDiskTest`, `AuditAllowanceTest` and `AbuseIT`.
 
 **Cost.** Such a program has to be resumed. On a disk of under 3 GiB that begins when a third of the room has gone. Tally nodes have a new kind of inquiry.
-Checkpoints, and outboxes that wait for a node that is down, are not counted.
 
-## Attempts to break it
-A program that keeps much and answers nothing is not suspended on a disk that is nearly full. `AnswersFillDiskTest` has that as a known bug. No fix was tried, and outboxes have no test.
+## Checkpoints and outboxes
+
+**How it showed.** A program that kept much and answered nothing was not stopped on a disk that was nearly full. Nothing counted the tuples that wait for a node that is down either.
+
+**Fix.** `DiskRoom` lets a checkpoint begin, and take each step, only if the rest of it fits. After a minute without room it suspends the largest programs. On a short disk it also suspends those whose untrimmed tuples would take the rest.
+Only that twin suspends them. Its repair stops if the copy has no room, and is tried again later. A program that grows because a depot is silent waits for that depot before it comes to this.
+
+**Test.** `AnswersFillDiskTest` and `OutboxesFillDiskTest`, with mutants. The known bug gave only one twin a short disk and expected both to stop. It now has one case for both disks and one for a single disk.
+
+**Cost.** While a twin lacks a program no fact expires, and the repair can come up to an hour after room has been made. The size of a checkpoint is an estimate, so state that compresses very well can be suspended although it would have fitted.

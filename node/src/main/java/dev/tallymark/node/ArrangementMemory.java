@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.engine.Pages;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +85,36 @@ public final class ArrangementMemory {
         || (diskIsFilling && usedWithHigher() + bytesOnDisk > budgetBytes / 100 * CROWDED_PERCENT);
   }
 
+  /** Whether the heap is used up and the disk takes no more. */
+  private boolean isFull() {
+    return mustSpill() && scratch.roomBytes() < Pages.pageBytes();
+  }
+
+  /** Whether programs have taken room that these rows need. */
+  boolean isCrowdedOut() {
+    return usedBytes.get() > 0 && displacedBytes.getAsLong() > 0 && isFull();
+  }
+
+  /** Whether less is left, of the heap and the disk together, than may be on its way. */
+  public boolean isNearlyExhausted() {
+    return limitBytes() - usedWithHigher() + scratch.roomBytes() < Kennel.LEAST_OVERRUN_BYTES;
+  }
+
   public boolean isExhausted() {
     return usedWithHigher() > limitBytes();
   }
 
   /** Whether the lane must stop adding rows to the store. */
   public boolean isDiskShort() {
-    long free = scratch.freeDiskBytes();
+    return isShort(scratch.freeDiskBytes());
+  }
+
+  /** Whether the store has little more room than what is on its way may take. */
+  public boolean isDiskNearlyShort() {
+    return isShort(scratch.freeDiskBytes() / 3 * 2);
+  }
+
+  private boolean isShort(long free) {
     return free < (higher == null ? HIGHEST_DISK_RESERVE_BYTES : DISK_RESERVE_BYTES)
         && free < storedBytes() / LEAST_STORED_RATIO;
   }

@@ -164,6 +164,11 @@ public final class Blob {
       return true;
     }
 
+    /** All that has been written for it, whether or not it was taken back. */
+    public long bytes() {
+      return pieces.bytes;
+    }
+
     public void mark() {
       marked = ends.size();
     }
@@ -195,6 +200,7 @@ public final class Blob {
     private final int side;
     private final Out piece = new Out();
     private int count;
+    private long bytes;
 
     Pieces(int side) {
       this.side = side;
@@ -206,8 +212,8 @@ public final class Blob {
     }
 
     @Override
-    public void write(byte[] bytes, int from, int length) {
-      if (piece.raw(bytes, from, length).size() >= PIECE_BYTES) {
+    public void write(byte[] more, int from, int length) {
+      if (piece.raw(more, from, length).size() >= PIECE_BYTES) {
         cut();
       }
     }
@@ -221,6 +227,7 @@ public final class Blob {
     }
 
     void cut() {
+      bytes += piece.size();
       disk.write(new Batch().put(keyOf(side, count++), piece.toBytes()));
       piece.clear();
     }

@@ -232,7 +232,8 @@ public final class Leash {
     room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
     long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
-    kennel.weigh(this, onHeap, onDisk, bytes - explainedBytes);
+    kennel.weigh(
+        this, onHeap, onDisk, bytes - explainedBytes, Math.max(0, onHeap + onDisk - bytes));
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
     if (swelling > 0 || swollen) {
       kennel.swollen(this, swelling, multiple);
@@ -277,9 +278,19 @@ public final class Leash {
     return Math.max(outputSinceRest, outputDebt.owed()) > FLOOD_BYTES;
   }
 
-  /** Whether memory is short, and it takes much of it. */
-  public boolean crowds() {
-    return kennel.isCrowdedBy(this);
+  /** Whether it takes much of the room that its lane uses. */
+  public boolean isLarge() {
+    return kennel.isLarge(this);
+  }
+
+  /** Whether it could keep so much more that no input explains, and be far from being stopped. */
+  public boolean hasRoomToSpare(long furtherBytes) {
+    return kennel.hasRoomToSpare(this, furtherBytes, multiple);
+  }
+
+  /** While a depot that is behind keeps it from forgetting, its lane may overrun the quota. */
+  public void setDelayed(boolean isDelayed) {
+    kennel.setDelayed(this, isDelayed);
   }
 
   /** Steps of the engine since this node started the program. */

@@ -30,10 +30,6 @@ final class Lodging {
     this.heapBudget = heapBudget;
   }
 
-  long diskBytes() {
-    return onDisk.get();
-  }
-
   /** Whether the pages on the disk take more than this share of what they could. */
   boolean fillsDisk(int percent) {
     long bytes = onDisk.get();

@@ -3,8 +3,12 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -19,6 +23,17 @@ class AnswersFillDiskTest {
       .decl copy(at: time, n: number, text: symbol)
       .output copy
       copy(t, n, "%s") :- scan{at: t}, m = count : { scan{at: t} }, n = range(m, m + 50).
+      """
+          .formatted("x".repeat(20_000));
+
+  /** It keeps 1 MB for each scan, and answers nothing. */
+  private static final String KEEPER =
+      """
+      .decl kept(at: time, text: symbol)
+      kept(t, cat(to_string(t), to_string(n), "%s")) :- scan{at: t}, m = count : { scan{at: t} }, n = range(m, m + 50).
+      .decl o(at: time)
+      .output o
+      o(t) :- kept(t, s), customs{action: s}.
       """
           .formatted("x".repeat(20_000));
 
@@ -53,26 +68,82 @@ class AnswersFillDiskTest {
   }
 
   @Test
-  @KnownBug("its checkpoints may fill the disk")
   void aProgramWhoseSavedStateWouldTakeTheLastRoomIsSuspended() {
-    // It keeps 1 MB for each scan, and answers nothing.
-    String source =
-        """
-        .decl kept(at: time, text: symbol)
-        kept(t, cat(to_string(t), to_string(n), "%s")) :- scan{at: t}, m = count : { scan{at: t} }, n = range(m, m + 50).
-        .decl o(at: time)
-        .output o
-        o(t) :- kept(t, s), customs{action: s}.
-        """
-            .formatted("x".repeat(20_000));
-    Deployment keeper = deploy("keeper", source, "eve");
-    fleet.tally("t0").disk().setFreeBytes(8 << 20);
+    Deployment keeper = deploy("keeper", KEEPER, "eve");
+    Deployment other = deploy("other", ScriptedFleet.QUIET, "ann");
+    List.of("t0", "t1").forEach(twin -> fleet.tally(twin).disk().setFreeBytes(8 << 20));
+    long[] largest = watchCheckpoints("t0");
+
     scan(12);
     fleet.world.run(120_000);
 
     assertThat(fleet.tally("t0").node().suspended(keeper))
         .as("its checkpoints may fill the disk")
         .isPresent();
+    assertThat(largest[0]).isLessThan(9 << 20);
+    assertThat(fleet.answers("t0", other)).hasSize(12);
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+  }
+
+  @Test
+  void theOtherTwinGoesOnWithItAndIsCopiedOnceThereIsRoom() {
+    Deployment keeper = deploy("keeper", KEEPER, "eve");
+    fleet.tally("t0").disk().setFreeBytes(8 << 20);
+
+    scan(12);
+    fleet.world.run(120_000);
+    assertThat(stops(keeper)).extracting(Tally.Stop::node).containsExactly("t0");
+    assertThat(fleet.progressOf("t0", keeper)).isEqualTo(36 * HOUR);
+
+    fleet.tally("t0").disk().setFreeBytes(3L << 30);
+    fleet.world.run(200_000);
+    assertThat(stops(keeper)).isEmpty();
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+  }
+
+  @Test
+  void aShortageThatPassesSuspendsNothing() {
+    Deployment keeper = deploy("keeper", KEEPER, "eve");
+    scan(12);
+    fleet.tally("t0").disk().setFreeBytes(8 << 20);
+    fleet.close(40 * HOUR, "d000");
+    fleet.world.run(40_000);
+    fleet.tally("t0").disk().setFreeBytes(3L << 30);
+
+    for (int look = 0; look < 10; look++) {
+      assertThat(stops(keeper)).isEmpty();
+    }
+  }
+
+  /** The size of the largest checkpoint so far. */
+  private long[] watchCheckpoints(String node) {
+    long[] largest = {0};
+    long[] draft = {0};
+    fleet
+        .tally(node)
+        .disk()
+        .observe(
+            batch -> {
+              draft[0] =
+                  batch.edits().stream().anyMatch(Batch.Delete.class::isInstance) ? 0 : draft[0];
+              draft[0] += bytesIn(Space.SHARD, batch);
+              largest[0] = Math.max(largest[0], draft[0]);
+            });
+    return largest;
+  }
+
+  private static long bytesIn(Space space, Batch batch) {
+    return batch.edits().stream()
+        .mapToLong(
+            edit -> edit instanceof Batch.Put put && space.has(put.key()) ? put.value().length : 0)
+        .sum();
+  }
+
+  private List<Tally.Stop> stops(Deployment program) {
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.tally("t2").call(node -> node.usage(program, usage::add));
+    fleet.settle();
+    return usage.getFirst().stops();
   }
 
   private Deployment deploy(String name, String source, String author) {

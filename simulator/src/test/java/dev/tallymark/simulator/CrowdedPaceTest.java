@@ -6,8 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While room is short, depots wait for the slowest. That one must never be made to wait. */
 class CrowdedPaceTest {
@@ -22,11 +30,19 @@ class CrowdedPaceTest {
       sorted(p) :- scan{parcel: p, status: "sorted"}.
       """;
 
+  /** What a program has left to grow into. */
+  enum Room {
+    SOME_DISK,
+    SOME_MEMORY,
+    NONE
+  }
+
   private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 15 * MIB);
 
-  @Test
-  void aDepotThatHasLeftHoldsNobodyBack() {
-    Deployment missing = fill(ScriptedFleet.unarrangedMissing());
+  @ParameterizedTest
+  @EnumSource
+  void aDepotThatHasLeftHoldsNobodyBack(Room room) {
+    Deployment missing = leave(room, ScriptedFleet.unarrangedMissing());
     fleet.close(Time.FOR_EVER, "d001");
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000");
@@ -36,9 +52,10 @@ class CrowdedPaceTest {
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
   }
 
-  @Test
-  void aStreamThatIsClosedAheadHoldsNoProgramBack() {
-    assertProgressBesideAStreamThatIsClosedAhead(fill(ScriptedFleet.unarrangedMissing()));
+  @ParameterizedTest
+  @EnumSource
+  void aStreamThatIsClosedAheadHoldsNoProgramBack(Room room) {
+    assertProgressBesideAStreamThatIsClosedAhead(leave(room, ScriptedFleet.unarrangedMissing()));
   }
 
   @Test
@@ -57,9 +74,80 @@ class CrowdedPaceTest {
   }
 
   @Test
-  @KnownBug("an answer that needs no close")
   void withNextToNoRoomASilentDepotHoldsBackOnlyTheAnswersThatNeedIt() {
     assertAnAnswerBesideASilentDepot(fill(ScriptedFleet.unarrangedMissing() + SORTED));
+  }
+
+  @Test
+  void norDoesItHoldBackTheReadersOfAnArrangementThatStillHasRoom() {
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    for (int batch = 1; batch <= 120; batch++) {
+      scanMany(batch, "delivered");
+      fleet.close(batch, "d000", "d001");
+      fleet.world.run(100);
+    }
+    // Over four fifths of its part of the disk are taken.
+    fleet.tally("t0").disk().setScratchCapacity(fleet.tally("t0").disk().scratchBytes() + 5 * MIB);
+    long received = meters(missing).bytesFromDepots();
+    for (int hour = 1; hour <= 3; hour++) {
+      fleet.close(hour * HOUR, "d000");
+      fleet.settle();
+    }
+    fleet.scan("late", "d000", 4 * HOUR, "arrive");
+
+    assertThat(meters(missing).bytesFromDepots()).isGreaterThan(received);
+    assertThat(meters(missing).waitsForRoom()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProgramThatHasNoRoomLeftSaysSoAndNamesTheDepot(boolean arranged) {
+    fleet.tally("t0").disk().setScratchCapacity(4 * MIB);
+    Deployment missing =
+        fleet.deploy(
+            "missing",
+            arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing());
+    fleet.close(1, "d000", "d001");
+    scanMany(DAY, "delivered");
+    fleet.close(DAY, "d000");
+    assertThat(meters(missing).waitsForRoom()).isFalse();
+
+    for (int day = 2; day <= 60; day++) {
+      scanMany(day * DAY, "delivered");
+      fleet.close(day * DAY, "d000");
+      fleet.world.run(100);
+    }
+    assertThat(meters(missing).waitsForRoom()).isTrue();
+    assertThat(fleet.tally("t0").disk().scratchBytes()).isEqualTo(4 * MIB);
+    var waiting = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(missing, waiting::add));
+    fleet.settle();
+    assertThat(waiting.getFirst().orElseThrow().getFirst().depot()).isEqualTo("d001");
+
+    fleet.close(60 * DAY, "d001");
+    fleet.world.run(120_000);
+    assertThat(meters(missing).waitsForRoom()).isFalse();
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(60 * DAY);
+  }
+
+  /** The symbols of the first answers are dead, and must not take the room of the later ones. */
+  @Test
+  void aProgramThatHasForgottenItsRowsHasTheirRoomAgain() {
+    Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
+    long full = meters(missing).stateBytes();
+    fleet.close(2 * DAY, "d000", "d001");
+    fleet.settle();
+
+    assertThat(meters(missing).stateBytes()).isLessThan(full / 3);
+  }
+
+  private Meters meters(Deployment program) {
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.settle();
+    fleet.tally("t0").call(node -> node.usage(program, usage::add));
+    fleet.settle();
+    return usage.getFirst().meters().orElseThrow();
   }
 
   @Test
@@ -82,8 +170,26 @@ class CrowdedPaceTest {
   }
 
   @Test
-  void aStreamThatIsClosedAheadHoldsNoArrangementBack() {
-    assertProgressBesideAStreamThatIsClosedAhead(crowd(ScriptedFleet.example("missing")));
+  void norDoesItSuspendOneThatWasCrowdedBefore() {
+    Deployment missing = crowd(ScriptedFleet.unarrangedMissing());
+    for (int day = 2; day <= 200; day += 2) {
+      scanMany(day * DAY, "delivered");
+      fleet.close(day * DAY, "d000");
+      fleet.world.run(100);
+    }
+    fleet.settle();
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+
+    fleet.close(200 * DAY, "d001");
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(200 * DAY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStreamThatIsClosedAheadHoldsNoArrangementBack(Room room) {
+    assertProgressBesideAStreamThatIsClosedAhead(leave(room, ScriptedFleet.example("missing")));
   }
 
   private void assertProgressBesideAStreamThatIsClosedAhead(Deployment missing) {
@@ -100,6 +206,16 @@ class CrowdedPaceTest {
   private void scanMany(long at, String status) {
     String name = " is a long name.".repeat(14) + at;
     fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", at, status);
+  }
+
+  private Deployment leave(Room room, String source) {
+    Deployment program = room == Room.SOME_DISK ? crowd(source) : fill(source);
+    for (int batch = 51; room == Room.NONE && batch <= 58; batch++) {
+      scanMany(batch, "arrive");
+      fleet.close(batch, "d000", "d001");
+      fleet.world.run(100);
+    }
+    return program;
   }
 
   /** Leaves the program no disk at all to grow into. */

@@ -61,7 +61,6 @@ class LesserPromisesTest {
 
   /** K30. */
   @Test
-  @KnownBug("saves while the catalog is down")
   void aCappedProgramThatWaitsForTheCatalogHoldsUpNoCheckpoint() {
     assertThat(savesWhileTheseWait(5)).isTrue();
     assertThat(savesWhileTheseWait(4_000)).as("the twin saves while the catalog is down").isTrue();

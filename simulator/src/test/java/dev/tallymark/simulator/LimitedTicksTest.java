@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ticks that are not made yet hide nothing (N6). */
 class LimitedTicksTest {
@@ -135,20 +138,42 @@ class LimitedTicksTest {
   }
 
   /** Nothing tells such a close from that of a depot whose history has been loaded first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCloseBeforeTheTimeOfDayGetsNoProgramSuspendedUnderAManualClock(int shards) {
+    var small = new ScriptedFleet(3, 1, shards, Quotas.DEFAULT, _ -> 128 << 20);
+    small.world.setWallMillis(365 * 24 * HOUR);
+    assertItOutlasts(small, "d002");
+  }
+
   @Test
-  @KnownBug("the state during the holiday")
-  void norDoesACloseBeforeTheTimeOfDayUnderAManualClock() {
+  void norDoesOneThatMostDepotsHaveMade() {
+    assertItOutlasts(new ScriptedFleet(3, 1, 1, Quotas.DEFAULT, _ -> 128 << 20), "d002", "d001");
+  }
+
+  private static void assertItOutlasts(ScriptedFleet small, String... ahead) {
+    Deployment idle = small.deploy("idle", onlyD000Waits());
+    small.close(30 * 24 * HOUR, ahead);
+    small.world.run(30_000);
+    assertThat(small.tally("t0").node().suspended(idle)).isEmpty();
+
+    small.close(24 * HOUR - 1, "d000", "d001");
+    small.world.run(30_000);
+    assertThat(small.tally("t0").node().suspended(idle)).isEmpty();
+    assertThat(small.progressOf("t0", idle)).isEqualTo(24 * HOUR - 1);
+  }
+
+  @Test
+  void aDepotWhoseHistoryIsLoadedFirstHasItsAnswersWhileThereIsRoom() {
     fleet.world.setWallMillis(365 * 24 * HOUR);
     Deployment idle = fleet.deploy("idle", perDepot(50, 1, ""));
-    fleet.close(5 * 24 * HOUR, "d002");
-    var usage = new ArrayList<Tally.Usage>();
-    fleet.settle();
-    fleet.tally("t0").call(node -> node.usage(idle, usage::add));
-    fleet.settle();
+    fleet.close(5 * 24 * HOUR - 1, "d002");
 
-    assertThat(usage.getFirst().meters().orElseThrow().stateBytes())
-        .as("the state during the holiday")
-        .isLessThan(20 << 20);
+    assertThat(fleet.answers("t0", idle)).hasSize(5 * 24 * 60);
+  }
+
+  private static String onlyD000Waits() {
+    return perDepot(100, 1, "").replace("d != \"d002\"", "d = \"d000\"");
   }
 
   /** It has so many rows at d002, and at each other depot. */

@@ -87,23 +87,43 @@ class NeedlessSuspensionTest {
   }
 
   @Test
-  @KnownBug("the twins still each lack a program")
   void theyAreMendedAlsoOnceTheFirstFactsHaveExpired() {
+    assertMendedAfterExpiry(ScriptedFleet.QUIET);
+  }
+
+  /** Both look back a day, and facts are kept for two hours. */
+  @Test
+  @KnownBug("the twins still each lack a program")
+  void andEvenIfNeitherCanBeResumed() {
+    assertMendedAfterExpiry(ScriptedFleet.QUIET.replace("1h", "23h"));
+  }
+
+  private void assertMendedAfterExpiry(String otherSource) {
     ScriptedFleet fleet = twins();
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
-    Deployment quiet = fleet.deploy("quiet", ScriptedFleet.QUIET);
+    Deployment quiet = fleet.deploy("quiet", otherSource);
     fleet.scan("lost", "d000", HOUR, "arrive");
     fleet.close(5 * HOUR, "d000");
     fleet.world.run(45_000);
-    fleet.tally("t0").watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
-    fleet.tally("t1").watchWith(new VerdictTest.Blaming(Set.of(quiet.mark())));
+    var blamedAtT0 = new HashSet<>(Set.of(missing.mark()));
+    var blamedAtT1 = new HashSet<>(Set.of(quiet.mark()));
+    fleet.tally("t0").watchWith(new VerdictTest.Blaming(blamedAtT0));
+    fleet.tally("t1").watchWith(new VerdictTest.Blaming(blamedAtT1));
     List.of("t0", "t1").forEach(node -> restart(fleet, node));
-    fleet.world.run(90_000);
+    fleet.world.run(20_000);
+    blamedAtT0.clear();
+    blamedAtT1.clear();
+    fleet.world.run(180_000);
 
-    assertThat(fleet.tally("t0").node().isWhole())
+    assertThat(List.of("t0", "t1"))
         .as("the twins still each lack a program")
-        .isTrue();
+        .allMatch(node -> fleet.tally(node).node().isWhole());
+    fleet.tally("t1").crash();
+    fleet.scan("later", "d000", 6 * HOUR, "delivered");
+    fleet.close(30 * HOUR, "d000");
+    assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
+    assertThat(fleet.answers("t0", quiet)).map(List::getFirst).containsExactly("lost", "later");
   }
 
   @Test

@@ -52,6 +52,7 @@ final class Berth {
   private final LaneShard shard;
   private final BiFunction<Fleet, TwinStore, Twin> start;
   private final Consumer<Change> propose;
+  private final Consumer<Deployment> resume;
   private final Consumer<List<String>> maySettle;
   private final TwinStore store;
   private final Search search;
@@ -85,12 +86,14 @@ final class Berth {
       Fleet fleet,
       BiFunction<Fleet, TwinStore, Twin> start,
       Consumer<Change> propose,
+      Consumer<Deployment> resume,
       Consumer<List<String>> maySettle) {
     this.host = host;
     this.shard = shard;
     this.fleet = fleet;
     this.start = start;
     this.propose = propose;
+    this.resume = resume;
     this.maySettle = maySettle;
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
@@ -227,7 +230,9 @@ final class Berth {
     repair.look(running.isSettled() ? running.suspendedAlone() : List.of(), twins());
     // A fresh evaluation would lack what a site that is written off had sent.
     if (fleet.sites().values().stream().noneMatch(Site::isWrittenOff)) {
-      Losses.cures(fleet, repair.takeOverdue()).forEach(propose);
+      List<Long> overdue = repair.takeOverdue();
+      Losses.cures(fleet, overdue).forEach(propose);
+      Losses.partlyExpired(fleet, overdue).forEach(resume);
     }
   }
 

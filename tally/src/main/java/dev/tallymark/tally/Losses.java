@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import java.util.Collection;
 import java.util.HashSet;
@@ -25,5 +26,16 @@ final class Losses {
         .limit(CURES_AT_ONCE)
         .<Change>map(program -> new Change.ResumeProgram(program.id(), program.quotas()))
         .toList();
+  }
+
+  /** Those of them that can go on only from their last progress, if at all. */
+  static List<Deployment> partlyExpired(Fleet fleet, Collection<Long> lost) {
+    return lost.isEmpty()
+        ? List.of()
+        : fleet
+            .restartable()
+            .filter(program -> lost.contains(program.id()))
+            .filter(program -> !fleet.retention().hasAllSince(program.since()))
+            .toList();
   }
 }

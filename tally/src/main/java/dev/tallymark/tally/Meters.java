@@ -11,6 +11,7 @@ import java.util.OptionalLong;
  * @param work steps of the engine
  * @param bytesFromDepots of the values that one twin of each shard has taken, uncompressed
  * @param undefinedResults how often a functor had no value, at the depots too
+ * @param waitsForRoom whether all of it waits for the slowest depot, since it has no room left
  */
 public record Meters(
     long work,
@@ -18,7 +19,8 @@ public record Meters(
     long tuples,
     long bytesFromDepots,
     long undefinedResults,
-    Backfill backfill) {
+    Backfill backfill,
+    boolean waitsForRoom) {
   /**
    * @param depots how many are still far from the end of their logs
    * @param through the close that the slowest of those has reached
@@ -52,6 +54,20 @@ public record Meters(
 
   public static final Meters NONE = new Meters(0, 0, 0, 0, 0, Backfill.NONE);
 
+  public Meters(
+      long work,
+      long stateBytes,
+      long tuples,
+      long bytesFromDepots,
+      long undefinedResults,
+      Backfill backfill) {
+    this(work, stateBytes, tuples, bytesFromDepots, undefinedResults, backfill, false);
+  }
+
+  public Meters withWaitForRoom(boolean waits) {
+    return new Meters(work, stateBytes, tuples, bytesFromDepots, undefinedResults, backfill, waits);
+  }
+
   /** With those of another shard. */
   public Meters plus(Meters other) {
     return new Meters(
@@ -60,7 +76,8 @@ public record Meters(
         tuples + other.tuples,
         bytesFromDepots + other.bytesFromDepots,
         undefinedResults + other.undefinedResults,
-        backfill.slower(other.backfill));
+        backfill.slower(other.backfill),
+        waitsForRoom || other.waitsForRoom);
   }
 
   public Meters withoutState() {
@@ -79,6 +96,7 @@ public record Meters(
         .natural(backfill.done)
         .natural(backfill.left)
         .natural(backfill.millis)
+        .flag(waitsForRoom)
         .toBytes();
   }
 
@@ -89,6 +107,7 @@ public record Meters(
         in.natural(),
         in.natural(),
         in.natural(),
-        new Backfill(in.natural(), in.signed(), in.natural(), in.natural(), in.natural()));
+        new Backfill(in.natural(), in.signed(), in.natural(), in.natural(), in.natural()),
+        in.hasMore() && in.flag());
   }
 }

@@ -60,6 +60,19 @@ final class ProgramRestarts {
         () -> {});
   }
 
+  /** For a program that one twin lacks and cannot copy, and whose first facts have expired. */
+  void resume(Deployment program) {
+    attempt(
+        program,
+        afresh(
+            program,
+            compiled ->
+                Optional.of(
+                    new Change.ResumeProgram(
+                        program.id(), program.quotas(), Optional.of(compiled)))),
+        () -> {});
+  }
+
   /** For a program whose run goes on from answers that no node has any more. */
   void goBack(Deployment program, Runnable whenRefused) {
     if (catalog.current().programs().get(program.name()) instanceof Deployment whole

@@ -59,7 +59,7 @@ final class ShardThread {
   private long followDue = Long.MIN_VALUE;
   private long followMillis = FOLLOW_MILLIS;
 
-  /** {@code propose} and {@code handover} are called on the node's thread. */
+  /** {@code propose}, {@code resume} and {@code handover} are called on the node's thread. */
   ShardThread(
       Host node,
       LaneShard shard,
@@ -67,6 +67,7 @@ final class ShardThread {
       Function<Deployment, Planned> plans,
       Kennel kennel,
       Consumer<Change> propose,
+      Consumer<Deployment> resume,
       ShardHandover handover) {
     host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     this.shard = shard;
@@ -88,6 +89,7 @@ final class ShardThread {
                         store,
                         suspendedEverywhere::contains),
                 change -> node.clock().after(0, () -> propose.accept(change)),
+                program -> node.clock().after(0, () -> resume.accept(program)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)));
   }
 

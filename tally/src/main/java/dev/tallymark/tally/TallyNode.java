@@ -120,7 +120,9 @@ public final class TallyNode implements Tally {
         var place = new LaneShard(lane, shard);
         Kennel pool = requireNonNull(pools.get(lane));
         shards.put(
-            place, new ShardThread(host, place, genesis, this::planOf, pool, propose, handover));
+            place,
+            new ShardThread(
+                host, place, genesis, this::planOf, pool, propose, this::resume, handover));
       }
     }
     inquiries = new Inquiries(host, catalog, this::askTwin);
@@ -359,6 +361,10 @@ public final class TallyNode implements Tally {
         .caughtUpInNewLanes()
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));
     host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
+  }
+
+  private void resume(Deployment program) {
+    restarts.resume(program);
   }
 
   private void replacePlans(Map<Long, CompiledProgram> newPlans) {

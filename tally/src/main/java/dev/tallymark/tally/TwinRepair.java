@@ -10,6 +10,7 @@ import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.twin.DiskRoom;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -123,8 +124,20 @@ final class TwinRepair {
   }
 
   private final class Stager implements Fetch.Taker {
+    private long stagedBytes;
+
     @Override
     public boolean take(byte[] piece) {
+      stagedBytes += piece.length;
+      // To install the copy takes as much again as it does to stage it.
+      if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane())) {
+        LOG.warn("the disk has no room for a copy of {}", shard);
+        lastCopyAt = now();
+        waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
+        search.restart();
+        stop();
+        return false;
+      }
       store.stage(piece);
       return true;
     }

@@ -45,6 +45,9 @@ public final class StageEngine implements Engine {
   private static final int SENT_BYTES_PER_FUEL = 64;
   private static final int RECHECK_FUEL = 50_000;
 
+  /** Symbols are collected when this part of the rows has been forgotten. */
+  private static final int FORGOTTEN_PART = 8;
+
   /** Beyond this, and so much for each static row, fixed relations are saved with the others. */
   private static final long MAX_RECOMPUTED_WORK = 1_000_000;
 
@@ -83,6 +86,13 @@ public final class StageEngine implements Engine {
   private boolean fixedAreComputed;
   private boolean savesFixed;
   private @Nullable Collector collector;
+
+  /** The most rows that it has held since the last collection began. */
+  private long mostRows;
+
+  /** Whether the collection goes on without input, since none may come that would drive it. */
+  private boolean collectsToTheEnd;
+
   private @Nullable Cut finished;
 
   // When twins have overtaken each other: a cut that the deciding one does not include. It gets a
@@ -215,14 +225,20 @@ public final class StageEngine implements Engine {
       return false;
     }
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
-      if (inbox.isEmpty() && !rivalIsDue) {
+      if (inbox.isEmpty() && !rivalIsDue && !collectsToTheEnd) {
         return true;
       }
       if (machine.exhausted()) {
         return false;
       }
       switch (inbox.peek()) {
-        case null -> giveRivalATurn();
+        case null -> {
+          if (rivalIsDue) {
+            giveRivalATurn();
+          } else {
+            collectSymbols();
+          }
+        }
         case Advance(Cut cut) -> workOn(cut);
         case Fact _, Received _ -> admitBatch();
       }
@@ -284,6 +300,7 @@ public final class StageEngine implements Engine {
           finished = cut;
           inbox.remove();
         } else if (!tick(cut.horizon())) {
+          mostRows = Math.max(mostRows, heldRows());
           phase = Phase.DECIDE;
           decideUnder(cut);
         }
@@ -299,7 +316,7 @@ public final class StageEngine implements Engine {
             return;
           }
         }
-        collectSymbols();
+        collectAfterForgetting();
         inbox.remove();
         phase = Phase.TICK;
       }
@@ -352,11 +369,47 @@ public final class StageEngine implements Engine {
   private void collectSymbols() {
     Symbols symbols = machine.symbols();
     if (collector == null && symbols.worthCollecting(0) && symbols.worthCollecting(heldBytes())) {
-      collector = new Collector(machine, circuit.holders);
+      beginCollection();
     }
     if (collector != null && collector.step()) {
       collector = null;
+      // It may have marked rows that were forgotten while it ran.
+      collectsToTheEnd = collectsToTheEnd && hasForgottenMuch();
+      if (collectsToTheEnd) {
+        beginCollection();
+      }
     }
+  }
+
+  /** The symbols of forgotten rows must not wait for new ones, which may need their room. */
+  private void collectAfterForgetting() {
+    if (hasForgottenMuch()) {
+      if (collector == null) {
+        beginCollection();
+      }
+      collectsToTheEnd = true;
+    }
+    collectSymbols();
+  }
+
+  private boolean hasForgottenMuch() {
+    Symbols symbols = machine.symbols();
+    return symbols.areMany()
+        && heldRows() < mostRows - mostRows / FORGOTTEN_PART
+        && symbols.areLargeBeside(heldBytes());
+  }
+
+  private void beginCollection() {
+    collector = new Collector(machine, circuit.holders);
+    mostRows = heldRows();
+  }
+
+  private long heldRows() {
+    long rows = 0;
+    for (Holder holder : circuit.holders) {
+      rows += holder.store().rows().size();
+    }
+    return rows;
   }
 
   @Override

@@ -32,6 +32,9 @@ final class UsageJson {
         .put("tuples", meters.tuples())
         .put("bytes_from_depots", meters.bytesFromDepots())
         .put("undefined_results", meters.undefinedResults());
+    if (meters.waitsForRoom()) {
+      json.put("waits_for_room", true);
+    }
     if (meters.backfill().depots() > 0) {
       add(json.putObject("backfill"), meters.backfill());
     }

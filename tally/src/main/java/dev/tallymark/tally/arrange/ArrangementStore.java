@@ -54,6 +54,7 @@ final class ArrangementStore {
 
   private KeyFilter earlyKeys = new KeyFilter(1);
   private long nextId;
+  private boolean couldNotSpill;
   private long accountedBytes;
   private long accountedStoredBytes;
 
@@ -143,6 +144,7 @@ final class ArrangementStore {
    */
   void makeRoom() {
     account();
+    couldNotSpill = false;
     if (!memory.mustSpill()) {
       return;
     }
@@ -159,9 +161,20 @@ final class ArrangementStore {
         account();
       }
     }
+    couldNotSpill = memory.mustSpill();
   }
 
-  /** Whether room is running out, so that no depot should run ahead of the slowest. */
+  /** Whether further rows have no room, in memory or on the disk. */
+  boolean isFull() {
+    if (couldNotSpill) {
+      makeRoom(); // The disk may have room by now, and no rows come that would show it.
+    }
+    return couldNotSpill
+        || memory.isDiskNearlyShort()
+        || (memory.isNearlyExhausted() && isCrowded());
+  }
+
+  /** Whether room is running out, so that depots which catch up should keep in step. */
   boolean isCrowded() {
     return memory.isCrowded(
         values.diskBytes() + live.values().stream().mapToLong(one -> one.rows.diskBytes()).sum());

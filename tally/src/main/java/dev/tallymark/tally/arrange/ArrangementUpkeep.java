@@ -16,6 +16,8 @@ public final class ArrangementUpkeep {
   /** A step that had to wait for the disk is followed by a rest of this many times its length. */
   private static final int DROP_REST = 3;
 
+  private static final long LONGEST_REST_MILLIS = 2_000;
+
   private static final long REVIEW_MILLIS = 200;
 
   /** Polls and reviews visit every reader, so among many programs they are further apart. */
@@ -70,6 +72,7 @@ public final class ArrangementUpkeep {
       dropping = arrangements.dropSome();
       spent = clock.steadyMillis() - start;
     }
-    dropDue = start + spent + 1 + DROP_REST * Math.max(0, spent - DROP_MILLIS);
+    dropDue =
+        start + spent + 1 + Math.clamp(DROP_REST * (spent - DROP_MILLIS), 0, LONGEST_REST_MILLIS);
   }
 }

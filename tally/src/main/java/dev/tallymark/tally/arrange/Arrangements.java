@@ -356,6 +356,7 @@ public final class Arrangements {
 
   /** Says whether it did. Nobody goes while room is still coming free. */
   private boolean suspendSome(String reason) {
+    raiseFloors();
     if (!stopping.isEmpty()
         || store.all().stream().anyMatch(one -> one.readers.isEmpty())
         || store.dropSome()) {

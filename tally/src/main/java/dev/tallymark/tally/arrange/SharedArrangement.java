@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One arrangement of a twin, with its rows on disk, its readers, and how far it reaches. */
 final class SharedArrangement {
+  private static final long IN_STEP_MILLIS = 500;
+
   final long id;
   final Arrangement rows;
   final RowLog log;
@@ -43,6 +45,11 @@ final class SharedArrangement {
   /** No flow that is open has asked for rows before this clock. */
   long lowestOrdered = Time.FOR_EVER;
 
+  /** Once it has been full, all depots keep in step for as long as the slowest is coming closer. */
+  long inStepUntil = Long.MIN_VALUE;
+
+  private long slowestClose;
+
   SharedArrangement(long id, Arrangement rows, RowLog log, long floor) {
     this.id = id;
     this.rows = rows;
@@ -54,6 +61,17 @@ final class SharedArrangement {
 
   ArrangementSpec spec() {
     return rows.spec();
+  }
+
+  void keepInStep(long slowest, long nowMillis) {
+    slowestClose = slowest;
+    inStepUntil = nowMillis + IN_STEP_MILLIS;
+  }
+
+  void keepInStepIfMoved(long slowest, long nowMillis) {
+    if (slowest > slowestClose) {
+      keepInStep(slowest, nowMillis);
+    }
   }
 
   boolean keepsForEver() {

@@ -151,7 +151,11 @@ final class DepotIntake {
     long waited = caughtUpSome ? now() - catchUpEndedAt : 0;
     if (idle || ++turns % TURNS_A_CATCH_UP == 0 || waited >= TURNS_A_CATCH_UP * ROUND_MILLIS) {
       // Messages are handled between turns, so a flooded twin has few turns, and they must do more.
-      long rounds = Math.min(1 + waited / (TURNS_A_CATCH_UP * ROUND_MILLIS), MOST_ROUNDS);
+      // Programs that are busy for long get no more time than the rows that others wait for.
+      boolean onlyBusy = blocked.isEmpty() && evaluations.awake().allMatch(evaluations::isBusy);
+      long millisARound =
+          ROUND_MILLIS * (onlyBusy && !evaluations.areAtRest() ? 1 : TURNS_A_CATCH_UP);
+      long rounds = Math.min(1 + waited / millisARound, MOST_ROUNDS);
       for (caughtUpSome = false; rounds > 0 && catchUpRound(); rounds--) {
         caughtUpSome = true;
       }

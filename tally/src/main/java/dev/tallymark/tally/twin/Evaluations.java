@@ -53,6 +53,11 @@ final class Evaluations {
   /** Some tenth of a second. A program that works this long without a rest gives way to others. */
   private static final long LONG_WORK = 2_000_000;
 
+  /** Some hundredth of a second, and more than an ordinary close makes a live program do. */
+  private static final long BUSY_WORK = 100_000;
+
+  private static final long LIGHT_WORK_A_TUPLE = 32;
+
   private static final long WORK_A_MENTION = 100;
 
   private final Function<Deployment, Planned> plans;
@@ -66,7 +71,7 @@ final class Evaluations {
 
   /** Those that may have something to do. A turn visits no others. */
   private final RunQueue awake =
-      new RunQueue(id -> requireNonNull(running.get(id)).program().author());
+      new RunQueue(id -> requireNonNull(running.get(id)).program().author(), this::isBusy);
 
   private final Set<Evaluation> backlogged = new LinkedHashSet<>();
   private final Sleepers sleepers = new Sleepers();
@@ -292,6 +297,10 @@ final class Evaluations {
     return awake.all().allMatch(this::strains);
   }
 
+  boolean isBusy(long program) {
+    return running.get(program) instanceof Evaluation one && one.workSinceRest() > BUSY_WORK;
+  }
+
   boolean strains(long program) {
     return running.get(program) instanceof Evaluation one && one.leash().strains();
   }
@@ -424,7 +433,7 @@ final class Evaluations {
     }
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
     Planned planned = plans.apply(program);
-    var ticks = new TickLimit(planned, clock, closesByClock);
+    var ticks = new TickLimit(planned, leash, clock, closesByClock);
     running.put(
         id,
         new Evaluation(planned, leash, ticks, outlet, saved, arrangements, extracts, new Keeper()));
@@ -463,7 +472,8 @@ final class Evaluations {
       backlogged.remove(evaluation);
       unfiled.add(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {
-      awake.slowDown(program);
+      awake.slowDown(
+          program, evaluation.leash().work() <= LIGHT_WORK_A_TUPLE * evaluation.tuplesReceived());
     }
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));

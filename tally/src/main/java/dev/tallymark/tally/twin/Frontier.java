@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -399,6 +400,29 @@ final class Frontier implements DepotSource.Owner {
         source ->
             !source.isOutOfReach()
                 && (!source.hasSealed() || source.progress().isFarBehind(program)));
+  }
+
+  /** Whether these terms would stop some depot that has not closed for ever. */
+  boolean stopsAnyDepot(long program, Map<Long, Long> stopsByStream) {
+    return sources.values().stream()
+        .map(source -> source.coverage().of(program))
+        .anyMatch(reach -> isPast(reach, stopsByStream));
+  }
+
+  private static boolean isPast(Reach reach, Map<Long, Long> stopsByStream) {
+    boolean isOpen = false;
+    for (Map.Entry<Long, Long> stop : stopsByStream.entrySet()) {
+      long through = reach.mark(stop.getKey().intValue()).through();
+      if (through < stop.getValue()) {
+        return false;
+      }
+      isOpen |= through != Time.FOR_EVER;
+    }
+    return isOpen;
+  }
+
+  IntStream streamsWithoutRoom(long program) {
+    return rows.streamsWithoutRoom(program);
   }
 
   private long slowest(long program, int stream, Predicate<DepotSource> among) {

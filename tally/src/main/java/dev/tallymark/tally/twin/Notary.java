@@ -59,6 +59,9 @@ final class Notary {
   /** The programs that may have {@link PackedAnswers}. */
   private final Set<Long> packing = new TreeSet<>();
 
+  /** The programs of which answers are held only because too many wait to be disclosed. */
+  private final Set<Long> awaitingRoom = new TreeSet<>();
+
   private final LongUnaryOperator reached;
   private final Evaluations evaluations;
   private final DisclosureQueue undisclosed;
@@ -107,19 +110,29 @@ final class Notary {
 
   /** To be called when the frontier has moved. */
   void retry() {
-    held.forEach(
-        (program, waiting) -> {
-          if (waiting.removeIf(this::release)) {
-            long left = waiting.stream().mapToLong(Held::bytes).sum();
-            evaluations.get(program).ifPresent(one -> one.packedAnswers().setLooseBytes(left));
-          }
-        });
-    held.values().removeIf(List::isEmpty);
+    List.copyOf(held.keySet()).forEach(this::retry);
+  }
+
+  private void retry(long program) {
+    if (held.get(program) instanceof List<Held> waiting && waiting.removeIf(this::release)) {
+      long left = waiting.stream().mapToLong(Held::bytes).sum();
+      evaluations.get(program).ifPresent(one -> one.packedAnswers().setLooseBytes(left));
+      if (waiting.isEmpty()) {
+        held.remove(program);
+      }
+    }
   }
 
   /** Lets a few of each program's packed answers leave, and says whether it looked at any. */
   boolean retryPacked() {
     boolean any = false;
+    for (long program : List.copyOf(awaitingRoom)) {
+      if (!undisclosed.isFullFor(program)) {
+        awaitingRoom.remove(program);
+        retry(program);
+        any = true;
+      }
+    }
     for (Evaluation evaluation : packers()) {
       long program = evaluation.program().id();
       List<Held> some =
@@ -216,6 +229,11 @@ final class Notary {
       return false;
     }
     if (DisclosureQueue.hasTokens(answer)) {
+      if (undisclosed.isFullFor(answer.program())) {
+        // The queue is on the heap, whereas held answers are weighed and can go to the disk.
+        awaitingRoom.add(answer.program());
+        return false;
+      }
       evaluations
           .get(answer.program())
           .ifPresentOrElse(

@@ -10,9 +10,13 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that leaves a twin: an outbox for each shard, if there are several, and one for answers. */
@@ -30,6 +34,11 @@ final class Outboxes {
   private final int shard;
   private final List<Outbox> toShards = new ArrayList<>();
   private final Outbox toAnswers;
+
+  /** By program, what it has sent to the shards since the outboxes had the lengths below. */
+  private final Map<Long, Long> sentBytes = new TreeMap<>();
+
+  private final long[] countedFrom;
   private byte[] finished = new byte[0];
   private byte[] report = new byte[0];
   private boolean owesShards;
@@ -41,6 +50,7 @@ final class Outboxes {
     for (int to = 0; shards > 1 && to < shards; to++) {
       toShards.add(new Outbox(host, place.to(to), saved.map(In::natural).orElse(0L)));
     }
+    countedFrom = toShards.stream().mapToLong(Outbox::length).toArray();
     toAnswers =
         new Outbox(
             points.behindCloses(host), place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
@@ -83,8 +93,19 @@ final class Outboxes {
         to -> {
           if (to == shard || !othersHaveIt) {
             toShards.get(to).add(item);
+            sentBytes.merge(item.program(), (long) item.tuple().values().length, Long::sum);
           }
         });
+  }
+
+  /** About what each program has sent to the shards that some receiver has yet to save. */
+  Map<Long, Long> untrimmedBytes() {
+    if (IntStream.range(0, countedFrom.length)
+        .allMatch(to -> toShards.get(to).isTrimmedPast(countedFrom[to]))) {
+      sentBytes.clear();
+      Arrays.setAll(countedFrom, to -> toShards.get(to).length());
+    }
+    return sentBytes;
   }
 
   /** What {@link #state} says to the answers from now on. The shards hear it when that is due. */

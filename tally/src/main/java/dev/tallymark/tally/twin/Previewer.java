@@ -42,6 +42,9 @@ final class Previewer {
   /** It rests this many times as long as the last preview took. */
   private static final int REST = 4;
 
+  /** A preview that took longer than this allows for was held up by a pause. */
+  private static final long LONGEST_REST_MILLIS = 10_000;
+
   private final Clock clock;
   private final Frontier frontier;
   private final Evaluations evaluations;
@@ -67,7 +70,8 @@ final class Previewer {
     }
     Optional<Preview> preview =
         evaluations.atRest(program).map(evaluation -> run(evaluation, question, start));
-    restUntil = clock.steadyMillis() + REST * (clock.steadyMillis() - start);
+    restUntil =
+        clock.steadyMillis() + Math.min(REST * (clock.steadyMillis() - start), LONGEST_REST_MILLIS);
     return preview;
   }
 

@@ -1,11 +1,17 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.Engine;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowPace;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +28,8 @@ import java.util.stream.Stream;
  * <p>A program is held until it next rests if it has overrun its budget of work since it last did.
  * If the twin falls behind and one author's programs are most of the backlog, those are held too. A
  * program that crowds the memory is stopped a little ahead of the slowest depot that is still
- * sending its past. It waits for one that has nothing to send, or is silent, only when the
- * alternative is to be suspended, since that holds back answers which do not need that depot (I5).
+ * sending its past. It waits for one that has nothing to send, or is silent, only when there is no
+ * room left, since that holds back answers which do not need that depot (I5).
  */
 final class ProgramBudgets {
   /** About half a second. */
@@ -32,16 +38,31 @@ final class ProgramBudgets {
   /** Live messages that have waited this long show that the twin is overloaded. */
   private static final long OVERLOAD_MILLIS = 250;
 
+  /** A program has this long to forget what it kept for a depot that has now caught up. */
+  private static final long FORGETTING_MILLIS = 60_000;
+
   private final Evaluations evaluations;
   private final Frontier frontier;
   private final Kennel kennel;
   private final Set<Long> held = new TreeSet<>();
+  private final DiskRoom disk;
+  private final Clock clock;
+
+  /** By program, when some depot was last far behind another while room was short. */
+  private final Map<Long, Long> delayedAt = new TreeMap<>();
+
+  /** Those for which some depot is stopped, because there is no room at all. */
+  private final Set<Long> withoutRoom = new TreeSet<>();
+
   private Pace pace = Pace.FREE;
 
-  ProgramBudgets(Evaluations evaluations, Frontier frontier, Kennel kennel) {
+  ProgramBudgets(
+      Evaluations evaluations, Frontier frontier, Kennel kennel, DiskRoom disk, Clock clock) {
     this.evaluations = evaluations;
     this.frontier = frontier;
     this.kennel = kennel;
+    this.disk = disk;
+    this.clock = clock;
   }
 
   /**
@@ -59,21 +80,81 @@ final class ProgramBudgets {
     }
     var stops = new TreeMap<Long, Long>();
     var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
-    if (kennel.isCrowded()) {
+    withoutRoom.clear();
+    if (isCrowded()) {
       // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
-      boolean forAll = kennel.isNearlyFull();
+      boolean forAll = kennel.isFull() || disk.isNearlyFull();
       evaluations.all().stream()
-          .filter(one -> one.leash().crowds() && !isHeld(one.program().id()))
-          .forEach(one -> byStream.put(one.program().id(), stopsOf(one, forAll)));
+          .filter(one -> one.leash().isLarge())
+          .forEach(one -> byStream.put(one.program().id(), restrain(one, forAll)));
+      byStream.keySet().removeAll(held);
       byStream.values().removeIf(Map::isEmpty);
       byStream.forEach((program, some) -> stops.put(program, Collections.max(some.values())));
     }
+    endDelays();
     held.forEach(program -> stops.put(program, Pace.HELD));
     var newer = new Pace(stops, byStream, RowPace.FREE);
     boolean changed = !newer.stopsProgramsAs(pace);
     pace = newer;
     frontier.terms().set(pace);
     return changed;
+  }
+
+  private SortedMap<Long, Long> restrain(Evaluation evaluation, boolean forAll) {
+    long program = evaluation.program().id();
+    SortedMap<Long, Long> behindSlowest = stopsOf(evaluation, true);
+    if (frontier.stopsAnyDepot(program, behindSlowest)) {
+      delayedAt.put(program, clock.steadyMillis());
+      evaluation.leash().setDelayed(true);
+      if (forAll) {
+        withoutRoom.add(program);
+      }
+    }
+    return forAll ? behindSlowest : stopsOf(evaluation, false);
+  }
+
+  private void endDelays() {
+    if (kennel.isOverrun()) {
+      return;
+    }
+    for (long program : List.copyOf(delayedAt.keySet())) {
+      if (clock.steadyMillis() - requireNonNull(delayedAt.get(program)) > FORGETTING_MILLIS) {
+        delayedAt.remove(program);
+        evaluations.get(program).ifPresent(one -> one.leash().setDelayed(false));
+      }
+    }
+  }
+
+  /** The depots that all of the program waits for, because it has no room to go on without them. */
+  List<Engine.Holdup> holdups(Evaluation evaluation) {
+    long program = evaluation.program().id();
+    Cut cut = frontier.cuts().of(program);
+    var streams = new TreeSet<Integer>();
+    frontier.streamsWithoutRoom(program).forEach(streams::add);
+    if (withoutRoom.contains(program)) {
+      for (int stream : evaluation.planned().streams()) {
+        streams.add(stream);
+      }
+    }
+    var holdups = new ArrayList<Engine.Holdup>();
+    for (int stream : streams.headSet(cut.streams())) {
+      long slowest = cut.through(stream);
+      List<String> open =
+          cut.roster().names().stream()
+              .filter(depot -> cut.through(stream, depot) != Time.FOR_EVER)
+              .toList();
+      if (open.stream().anyMatch(depot -> cut.through(stream, depot) > slowest)) {
+        open.stream()
+            .filter(depot -> cut.through(stream, depot) == slowest)
+            .forEach(
+                depot -> holdups.add(new Engine.Holdup(depot, stream, Math.max(0, slowest + 1))));
+      }
+    }
+    return holdups;
+  }
+
+  private boolean isCrowded() {
+    return kennel.isCrowded() || disk.isNearlyFull();
   }
 
   /** For each stream that the program reads, unless there is no depot to wait for. */
@@ -90,7 +171,10 @@ final class ProgramBudgets {
   }
 
   boolean needsReview() {
-    return !evaluations.areAtRest() || !pace.stops().isEmpty() || kennel.isCrowded();
+    return !evaluations.areAtRest()
+        || !pace.stops().isEmpty()
+        || !delayedAt.isEmpty()
+        || isCrowded();
   }
 
   boolean isHeld(long program) {

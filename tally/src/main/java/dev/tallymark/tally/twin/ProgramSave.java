@@ -17,6 +17,7 @@ final class ProgramSave {
 
   private final Evaluation evaluation;
   private final Blob.Draft draft;
+  private final long bytesBefore;
   private final Deque<Engine.Saving> stages;
 
   /** Until it has ended, nothing else may be added to the draft. */
@@ -25,6 +26,11 @@ final class ProgramSave {
     this.draft = draft;
     stages = new ArrayDeque<>(evaluation.beginSave());
     draft.mark();
+    bytesBefore = draft.bytes();
+  }
+
+  long bytesWritten() {
+    return draft.bytes() - bytesBefore;
   }
 
   Deployment program() {

@@ -9,19 +9,27 @@ import java.util.Optional;
 public final class Readings {
   private final Frontier frontier;
   private final Evaluations evaluations;
+  private final ProgramBudgets budgets;
   private final boolean caughtUp;
 
-  Readings(Frontier frontier, Evaluations evaluations, boolean caughtUp) {
+  Readings(Frontier frontier, Evaluations evaluations, ProgramBudgets budgets, boolean caughtUp) {
     this.frontier = frontier;
     this.evaluations = evaluations;
+    this.budgets = budgets;
     this.caughtUp = caughtUp;
   }
 
   /** Empty if the program is unknown here. */
   public Optional<Meters> meters(long program) {
+    boolean waitsForRoom =
+        evaluations.get(program).filter(one -> !budgets.holdups(one).isEmpty()).isPresent();
     return program > evaluations.version()
         ? Optional.empty()
-        : Optional.of(evaluations.meters(program).plus(frontier.status().meters(program)));
+        : Optional.of(
+            evaluations
+                .meters(program)
+                .plus(frontier.status().meters(program))
+                .withWaitForRoom(waitsForRoom));
   }
 
   public TwinView view() {

@@ -11,6 +11,10 @@ import java.util.stream.Stream;
  * The programs of a twin that have work, and whose turn it is. Authors take equal turns, however
  * many programs each has. A program that has worked for long without a rest joins the slow ones,
  * which together get about a twentieth of a busy thread.
+ *
+ * <p>A light program works for long too when it catches up, while heavy ones beside it may rest now
+ * and then and so stay among the quick. Such light ones are kept apart, and get as much as is given
+ * to quick programs that have been busy for a while (I6).
  */
 final class RunQueue {
   /** Gives a program a slice, and returns the work that it did. */
@@ -30,11 +34,20 @@ final class RunQueue {
   static final long VISIT_WORK = 100;
 
   private final LongFunction<String> authorOf;
+  private final LongPredicate isBusy;
   private final Round quick = new Round();
+  private final Round catchingUp = new Round();
   private final Round slow = new Round();
   private int turns;
+  private int slowTurns;
 
   RunQueue(LongFunction<String> authorOf) {
+    this(authorOf, _ -> false);
+  }
+
+  /** {@code isBusy} tells those that have done more since their last rest than a close needs. */
+  RunQueue(LongFunction<String> authorOf, LongPredicate isBusy) {
+    this.isBusy = isBusy;
     this.authorOf = authorOf;
   }
 
@@ -47,23 +60,27 @@ final class RunQueue {
     return true;
   }
 
-  void slowDown(long program) {
-    if (quick.remove(program)) {
-      slow.add(program, authorOf.apply(program));
+  /** {@code isLight} if it is long only because it has much input. */
+  void slowDown(long program, boolean isLight) {
+    if (quick.remove(program) || (!isLight && catchingUp.remove(program))) {
+      (isLight ? catchingUp : slow).add(program, authorOf.apply(program));
     }
   }
 
   void remove(long program) {
     quick.remove(program);
+    catchingUp.remove(program);
     slow.remove(program);
   }
 
   boolean has(long program) {
-    return quick.authors.containsKey(program) || slow.authors.containsKey(program);
+    return quick.authors.containsKey(program)
+        || catchingUp.authors.containsKey(program)
+        || slow.authors.containsKey(program);
   }
 
   int size() {
-    return quick.authors.size() + slow.authors.size();
+    return quick.authors.size() + catchingUp.authors.size() + slow.authors.size();
   }
 
   boolean isEmpty() {
@@ -71,16 +88,33 @@ final class RunQueue {
   }
 
   Stream<Long> all() {
-    return Stream.concat(quick.authors.keySet().stream(), slow.authors.keySet().stream());
+    return Stream.concat(
+        quick.authors.keySet().stream(),
+        Stream.concat(catchingUp.authors.keySet().stream(), slow.authors.keySet().stream()));
   }
 
   /** Says whether any that may run is still here. */
   boolean turn(LongPredicate mayRun, Slice slice) {
-    boolean contested = quick.serve(QUICK_WORK_A_TURN, mayRun, slice);
-    if (!contested || ++turns % TURNS_A_SLOW_ONE == 0) {
-      return slow.serve(SLOW_WORK_A_TURN, mayRun, slice) || contested;
+    long[] toBusyOnes = {0};
+    boolean contested =
+        quick.serve(
+            QUICK_WORK_A_TURN,
+            mayRun,
+            program -> {
+              boolean wasBusy = isBusy.test(program);
+              long work = slice.give(program);
+              toBusyOnes[0] += wasBusy ? work : 0;
+              return work;
+            });
+    boolean isSlowTurn = !contested || ++turns % TURNS_A_SLOW_ONE == 0;
+    // The two kinds of slow programs take turns, so that together they get no more than one did.
+    slowTurns += isSlowTurn ? 1 : 0;
+    boolean isLightTurn = isSlowTurn && (slowTurns % 2 == 0 || !slow.hasAny(mayRun));
+    if (isSlowTurn && (!isLightTurn || !catchingUp.hasAny(mayRun))) {
+      slow.serve(SLOW_WORK_A_TURN, mayRun, slice);
     }
-    return true;
+    catchingUp.serve(Math.max(toBusyOnes[0], isLightTurn ? SLOW_WORK_A_TURN : 0), mayRun, slice);
+    return contested || catchingUp.hasAny(mayRun) || slow.hasAny(mayRun);
   }
 
   /** Authors in turn, and each author's programs in turn. */
@@ -111,6 +145,10 @@ final class RunQueue {
         left -= done;
         idle = done == 0 ? idle + 1 : 0;
       }
+      return hasAny(mayRun);
+    }
+
+    boolean hasAny(LongPredicate mayRun) {
       return authors.keySet().stream().anyMatch(mayRun::test);
     }
 

@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Cut;
@@ -37,15 +38,20 @@ import java.util.stream.Stream;
  * <p>Where rows or rules wait for different closes, a holiday lets a few rows be decided far ahead,
  * and the others pile up. So ticks beyond the time of day are made in steps, while the state is
  * small and few tuples have gone ahead to later stages. Those are told only of the closes whose
- * ticks have been made. The probes of {@code why} take no steps, since they must be complete beyond
- * their progress.
+ * ticks have been made. Under a manual clock the time of day says little, so earlier ticks that
+ * only some depots have closed are made in steps too, for as long as the lane has room. The probes
+ * of {@code why} take no steps, since they must be complete beyond their progress.
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
   private static final long MAX_TUPLES_AHEAD = 100_000;
   private static final int TICKS_A_STEP = 16;
 
+  /** About what a later stage keeps for a tuple. */
+  private static final int BYTES_A_TUPLE = 128;
+
   private final Plan plan;
+  private final Leash leash;
   private final Clock clock;
   private final BooleanSupplier closesByClock;
   private final long since;
@@ -59,7 +65,8 @@ final class TickLimit {
 
   private final boolean stepsAheadOfLaterStages;
 
-  TickLimit(Planned planned, Clock clock, BooleanSupplier closesByClock) {
+  TickLimit(Planned planned, Leash leash, Clock clock, BooleanSupplier closesByClock) {
+    this.leash = leash;
     plan = planned.plan();
     this.clock = clock;
     this.closesByClock = closesByClock;
@@ -85,9 +92,8 @@ final class TickLimit {
     }
     long limit = furthest(cut);
     if (stepMillis != Time.FOR_EVER && reached < limit) {
-      long present = present(cut);
-      long due = Math.max(reached, present);
-      boolean hasRoom = due < limit && hasRoom(present, reached, engine, passed);
+      long due = Math.max(reached, madeAtOnce(cut));
+      boolean hasRoom = due < limit && hasRoom(cut, reached, engine, passed);
       limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
     }
     return limit >= cut.horizon() ? cut : cut.withHorizon(limit);
@@ -97,15 +103,23 @@ final class TickLimit {
   boolean hasStepLeft(Cut cut, long reached, Engine engine, TickYield passed) {
     return stepMillis != Time.FOR_EVER
         && reached < Math.min(cut.horizon(), furthest(cut))
-        && hasRoom(present(cut), reached, engine, passed);
+        && hasRoom(cut, reached, engine, passed);
   }
 
-  private static boolean hasRoom(long present, long reached, Engine engine, TickYield passed) {
-    return engine.stateBytes() < MAX_BYTES_AHEAD
-        && passed.between(present, reached) < MAX_TUPLES_AHEAD;
+  private boolean hasRoom(Cut cut, long reached, Engine engine, TickYield passed) {
+    long present = present(cut);
+    boolean isPast = reached < present && !closesByClock.getAsBoolean();
+    double tuplesAhead = passed.between(isPast ? madeAtOnce(cut) : present, reached);
+    return (engine.stateBytes() < MAX_BYTES_AHEAD && tuplesAhead < MAX_TUPLES_AHEAD)
+        || (isPast && leash.hasRoomToSpare((long) Math.max(0, tuplesAhead * BYTES_A_TUPLE)));
   }
 
   /** Up to this time ticks are made at once, whatever they cost. */
+  private long madeAtOnce(Cut cut) {
+    return closesByClock.getAsBoolean() ? present(cut) : Math.max(firstTick, slowest(cut));
+  }
+
+  /** Ticks beyond this time are made only while they cost little. */
   private long present(Cut cut) {
     long present = Math.max(firstTick, Math.max(slowest(cut), clock.wallMillis()));
     // Under a manual clock, a few silent depots must not pass for the present (I5).

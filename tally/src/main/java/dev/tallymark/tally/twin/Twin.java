@@ -71,6 +71,9 @@ public final class Twin {
 
   private static final int EXCESS_REST = 12;
 
+  /** A cut that took longer than this allows for was held up by a pause, and was not that dear. */
+  private static final long LONGEST_CUT_REST_MILLIS = 2_000;
+
   private static final long HEARTBEAT_MILLIS = 1_000;
 
   /** A twin with no programs repeats itself to its peers only at one heartbeat in so many. */
@@ -108,6 +111,7 @@ public final class Twin {
   private final Alarm turn;
   private final Alarm heartbeat;
   private final ProgramBudgets budgets;
+  private final DiskRoom diskRoom;
   private final BackfillScheduler backfills;
   private final DepotIntake intake;
   private final ArrangementUpkeep upkeep;
@@ -176,7 +180,8 @@ public final class Twin {
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
-    budgets = new ProgramBudgets(evaluations, frontier, kennel);
+    diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);
+    budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
     backfills =
         new BackfillScheduler(
             new BackfillCohort.Context(
@@ -189,9 +194,11 @@ public final class Twin {
     waitingReplies =
         new WaitingReplies(
             host.clock(),
-            program -> WaitingSearch.begin(genesis.schema(), frontier, evaluations, program));
+            program ->
+                WaitingSearch.begin(genesis.schema(), frontier, evaluations, budgets, program));
     checkpoints =
-        new Checkpoints(host, place, genesis, evaluations, new Places(), this::isFirstTwin);
+        new Checkpoints(
+            host, place, genesis, evaluations, new Places(), diskRoom, this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
       arrangements.deleteOrphans();
@@ -330,7 +337,7 @@ public final class Twin {
   }
 
   public Readings readings() {
-    return new Readings(frontier, evaluations, caughtUp);
+    return new Readings(frontier, evaluations, budgets, caughtUp);
   }
 
   /** The program has been suspended elsewhere, so here it could only pile up what it is sent. */
@@ -402,7 +409,7 @@ public final class Twin {
       cutDue = now() + Math.max(CUT_MILLIS, restAfterCut(now() - start - 1));
     }
     boolean more =
-        evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), undisclosed::isFullFor);
+        evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), this::awaitsDisclosure);
     upkeep.step(evaluations.all().size(), evaluations.areAtRest());
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
@@ -435,8 +442,13 @@ public final class Twin {
     }
   }
 
+  /** Only a program at rest can be saved, so it goes on if the checkpoint waits for it (I6). */
+  private boolean awaitsDisclosure(long program) {
+    return undisclosed.isFullFor(program) && !checkpoints.isHeldUpBy(program);
+  }
+
   private static long restAfterCut(long millis) {
-    return CUT_REST * millis
+    return Math.min(CUT_REST * millis, LONGEST_CUT_REST_MILLIS)
         + Math.clamp(EXCESS_REST * (millis - USUAL_CUT_MILLIS), 0, HEARTBEAT_MILLIS);
   }
 
@@ -541,6 +553,10 @@ public final class Twin {
     }
     saveClosesAhead();
     savings.trim(evaluations.version());
+    diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
+    if (!checkpoints.isUnderWay()) {
+      diskRoom.lookAtState();
+    }
     if (!frontier.isDormant() || beats++ % DORMANT_BEATS == 0) {
       savings.confirm(fleet.isReplayable() || isServedByAll());
       outboxes.all().forEach(Outbox::repeat);

@@ -15,15 +15,22 @@ final class WaitingSearch implements WaitingReplies.Search {
   private final Schema schema;
   private final Frontier frontier;
   private final Evaluations evaluations;
+  private final ProgramBudgets budgets;
   private final long program;
   private final String author;
   private List<Engine.HoldupSearch> stages;
   private int stagesDone;
 
-  private WaitingSearch(Schema schema, Frontier frontier, Evaluations evaluations, long program) {
+  private WaitingSearch(
+      Schema schema,
+      Frontier frontier,
+      Evaluations evaluations,
+      ProgramBudgets budgets,
+      long program) {
     this.schema = schema;
     this.frontier = frontier;
     this.evaluations = evaluations;
+    this.budgets = budgets;
     this.program = program;
     Optional<Evaluation> running = evaluations.get(program);
     author = running.map(one -> one.program().author()).orElse("");
@@ -32,10 +39,14 @@ final class WaitingSearch implements WaitingReplies.Search {
 
   /** Empty if the program is newer than this twin. */
   static Optional<WaitingReplies.Search> begin(
-      Schema schema, Frontier frontier, Evaluations evaluations, long program) {
+      Schema schema,
+      Frontier frontier,
+      Evaluations evaluations,
+      ProgramBudgets budgets,
+      long program) {
     return program > evaluations.version()
         ? Optional.empty()
-        : Optional.of(new WaitingSearch(schema, frontier, evaluations, program));
+        : Optional.of(new WaitingSearch(schema, frontier, evaluations, budgets, program));
   }
 
   @Override
@@ -62,6 +73,7 @@ final class WaitingSearch implements WaitingReplies.Search {
                     search ->
                         attempt(() -> search.holdups(cut), List.<Engine.Holdup>of()).stream()),
             evaluations.get(program).stream().flatMap(one -> one.ticks().holdups(cut).stream()),
+            evaluations.get(program).stream().flatMap(one -> budgets.holdups(one).stream()),
             frontier.remarks().holdups(program).stream())
         .flatMap(holdups -> holdups)
         .map(

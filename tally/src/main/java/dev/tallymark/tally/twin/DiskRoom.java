@@ -1,0 +1,159 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Scratch;
+import dev.tallymark.node.fleet.Lane;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * Keeps a twin's checkpoints and its outboxes to other shards from filling the node's disk, where
+ * the catalog and the other programs must have room. A program that does not fit is suspended at
+ * this twin alone. The other twin goes on with it, and is copied once there is room.
+ */
+public final class DiskRoom {
+  /** What the lower lanes leave to the catalog and the critical lane, unless the disk is tiny. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  private static final long CRITICAL_RESERVE_BYTES = 64 << 20;
+
+  /** So little is never what fills a disk. */
+  private static final long LEAST_ROOM_BYTES = 2 << 20;
+
+  /** The store frees what was deleted only when it compacts, so a shortage may pass by itself. */
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  /** The store compresses a checkpoint. If it saves less than this, a later step finds out. */
+  private static final int COMPRESSION = 2;
+
+  private final Scratch disk;
+  private final Clock clock;
+  private final Evaluations evaluations;
+  private final Lane lane;
+
+  /** What the last large checkpoint wrote for each byte of state. */
+  private double savedPerByte = 1;
+
+  private long lacksRoomSince = Long.MAX_VALUE;
+  private boolean isNearlyFull;
+
+  DiskRoom(Scratch disk, Clock clock, Lane lane, Evaluations evaluations) {
+    this.disk = disk;
+    this.clock = clock;
+    this.lane = lane;
+    this.evaluations = evaluations;
+  }
+
+  /** How much more a twin of this lane may write. */
+  public static long roomBytes(Scratch disk, Lane lane) {
+    long free = disk.freeDiskBytes();
+    return Math.max(LEAST_ROOM_BYTES, free - Math.min(reserveOf(lane), free / 2));
+  }
+
+  private static long reserveOf(Lane lane) {
+    return lane == Lane.CRITICAL ? CRITICAL_RESERVE_BYTES : RESERVE_BYTES;
+  }
+
+  /**
+   * Whether these programs can be saved now. If they have not fitted for a while, the largest are
+   * suspended, so that the others are saved and the outboxes are trimmed.
+   *
+   * @param written what has already been saved of them
+   */
+  boolean admitsCheckpoint(Collection<Evaluation> unsaved, long written) {
+    // A program that is larger than expected is taken to have a good part still to come.
+    long needed = Math.max(savedSizeOf(unsaved) - written, written / 4) / COMPRESSION;
+    long room = roomBytes(disk, lane);
+    if (needed <= room) {
+      lacksRoomSince = Long.MAX_VALUE;
+      return true;
+    }
+    lacksRoomSince = Math.min(lacksRoomSince, clock.steadyMillis());
+    if (clock.steadyMillis() - lacksRoomSince >= PATIENCE_MILLIS) {
+      suspendLargest(
+          unsaved,
+          one -> savedSizeOf(List.of(one)) / COMPRESSION,
+          needed - room,
+          "its saved state would fill the disk of a tally node");
+    }
+    return false;
+  }
+
+  /** A checkpoint of all programs has taken so much. */
+  void saved(long bytes) {
+    long state = stateOf(evaluations.all());
+    if (state > LEAST_ROOM_BYTES) {
+      savedPerByte = (double) bytes / state;
+    }
+  }
+
+  /**
+   * To be called now and then, but not while a checkpoint takes up the room that is meant for it.
+   */
+  void lookAtState() {
+    isNearlyFull = savedSizeOf(evaluations.all()) / COMPRESSION * 3 / 2 > roomBytes(disk, lane);
+  }
+
+  /** Whether the state could grow only a little more before its checkpoint had no room. */
+  boolean isNearlyFull() {
+    return isNearlyFull;
+  }
+
+  /**
+   * Suspends the programs that send the most, once the disk is short and they would take the rest.
+   *
+   * @param untrimmed by program, what it has sent to other shards that still lies on the disk
+   */
+  void lookAtOutboxes(Map<Long, Long> untrimmed) {
+    if (disk.freeDiskBytes() < reserveOf(lane)) {
+      List<Evaluation> senders =
+          untrimmed.keySet().stream().flatMap(id -> evaluations.get(id).stream()).toList();
+      ToLongFunction<Evaluation> sent = one -> untrimmed.getOrDefault(one.program().id(), 0L);
+      suspendLargest(
+          senders,
+          sent,
+          senders.stream().mapToLong(sent).sum() - 2 * roomBytes(disk, lane),
+          "what it has sent to a shard that does not save it would fill the disk of a tally node");
+    }
+  }
+
+  /** The author who has the most loses first, so that many small programs push out no other's. */
+  private void suspendLargest(
+      Collection<Evaluation> among, ToLongFunction<Evaluation> size, long excess, String reason) {
+    var byAuthor = new TreeMap<String, Long>();
+    among.forEach(one -> byAuthor.merge(one.program().author(), size.applyAsLong(one), Long::sum));
+    var left = new ArrayList<>(among);
+    long freed = 0;
+    while (freed < excess && !left.isEmpty()) {
+      Evaluation largest =
+          Collections.max(
+              left,
+              Comparator.comparingLong(
+                      (Evaluation one) -> byAuthor.getOrDefault(one.program().author(), 0L))
+                  .thenComparingLong(size));
+      long bytes = size.applyAsLong(largest);
+      left.remove(largest);
+      byAuthor.merge(largest.program().author(), -bytes, Long::sum);
+      freed += bytes;
+      largest
+          .leash()
+          .stop(
+              "%s, which has %d MiB free; delete programs, or add room"
+                  .formatted(reason, disk.freeDiskBytes() >> 20));
+    }
+  }
+
+  private long savedSizeOf(Collection<Evaluation> some) {
+    return (long) (stateOf(some) * savedPerByte);
+  }
+
+  private static long stateOf(Collection<Evaluation> some) {
+    return some.stream().mapToLong(Evaluation::weighedBytes).sum();
+  }
+}
