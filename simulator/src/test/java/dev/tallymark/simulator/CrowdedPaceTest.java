@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** While room is short, depots wait for the slowest. That one must never be made to wait. */
 class CrowdedPaceTest {
@@ -37,11 +36,16 @@ class CrowdedPaceTest {
     NONE
   }
 
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 15 * MIB);
+  private ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 15 * MIB);
+
+  @Test
+  void aDepotThatHasLeftHoldsNobodyBack() {
+    norWhileThereIsSomeRoom(Room.NONE);
+  }
 
   @ParameterizedTest
-  @EnumSource
-  void aDepotThatHasLeftHoldsNobodyBack(Room room) {
+  @EnumSource(names = {"SOME_DISK", "SOME_MEMORY"})
+  void norWhileThereIsSomeRoom(Room room) {
     Deployment missing = leave(room, ScriptedFleet.unarrangedMissing());
     fleet.close(Time.FOR_EVER, "d001");
     for (int hour = 1; hour <= 3; hour++) {
@@ -52,9 +56,14 @@ class CrowdedPaceTest {
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
   }
 
+  @Test
+  void aStreamThatIsClosedAheadHoldsNoProgramBack() {
+    norAProgramThatHasSomeRoom(Room.NONE);
+  }
+
   @ParameterizedTest
-  @EnumSource
-  void aStreamThatIsClosedAheadHoldsNoProgramBack(Room room) {
+  @EnumSource(names = {"SOME_DISK", "SOME_MEMORY"})
+  void norAProgramThatHasSomeRoom(Room room) {
     assertProgressBesideAStreamThatIsClosedAhead(leave(room, ScriptedFleet.unarrangedMissing()));
   }
 
@@ -99,14 +108,40 @@ class CrowdedPaceTest {
     assertThat(meters(missing).waitsForRoom()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aProgramThatHasNoRoomLeftSaysSoAndNamesTheDepot(boolean arranged) {
+  @Test
+  void aProgramThatHasNoRoomLeftSaysSoAndNamesTheDepot() {
+    assertItWaitsForRoom(ScriptedFleet.unarrangedMissing());
+  }
+
+  @Test
+  void soDoesTheReaderOfAnArrangement() {
+    assertItWaitsForRoom(ScriptedFleet.example("missing"));
+  }
+
+  /** The quota is 24 MiB, and large enough for all of it to be used. */
+  @Test
+  void theWaitBeginsOnlyOnceTheWholeQuotaIsUsed() {
+    fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 60 * MIB);
+    fleet.tally("t0").disk().setScratchCapacity(0);
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
+    fleet.close(1, "d000", "d001");
+    for (int day = 1; day <= 110; day++) {
+      scanMany(day * DAY, "delivered");
+      fleet.close(day * DAY, "d000");
+      fleet.world.run(100);
+    }
+    assertThat(meters(missing).waitsForRoom()).isTrue();
+    assertThat(meters(missing).stateBytes()).isBetween(24 * MIB, 30 * MIB);
+
+    fleet.close(110 * DAY, "d001");
+    fleet.world.run(120_000);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(110 * DAY);
+  }
+
+  private void assertItWaitsForRoom(String source) {
     fleet.tally("t0").disk().setScratchCapacity(4 * MIB);
-    Deployment missing =
-        fleet.deploy(
-            "missing",
-            arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing());
+    Deployment missing = fleet.deploy("missing", source);
     fleet.close(1, "d000", "d001");
     scanMany(DAY, "delivered");
     fleet.close(DAY, "d000");
@@ -186,9 +221,14 @@ class CrowdedPaceTest {
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(200 * DAY);
   }
 
+  @Test
+  void aStreamThatIsClosedAheadHoldsNoArrangementBack() {
+    norAnArrangementThatHasSomeRoom(Room.NONE);
+  }
+
   @ParameterizedTest
-  @EnumSource
-  void aStreamThatIsClosedAheadHoldsNoArrangementBack(Room room) {
+  @EnumSource(names = {"SOME_DISK", "SOME_MEMORY"})
+  void norAnArrangementThatHasSomeRoom(Room room) {
     assertProgressBesideAStreamThatIsClosedAhead(leave(room, ScriptedFleet.example("missing")));
   }
 
