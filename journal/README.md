@@ -273,6 +273,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
+- [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
 - [M3: the suspicions about recovery and load](m3-recovery-and-load.md)

@@ -1,4 +1,5 @@
 package dev.tallymark.tally.answers;
+import java.util.stream.Stream;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -14,6 +15,7 @@ import java.util.OptionalLong;
  * @param fresh how many of those came since its last progress
  * @param ahead the digests of some more that it has, which are stamped {@code latest} or earlier
  * @param fleet the identity of the fleet that made it. The cursors of earlier builds have none.
+ * @param elsewhere its places in other nodes' logs, the latest last
  */
 record Bookmark(
     long program,
@@ -23,12 +25,38 @@ record Bookmark(
     long through,
     List<Long> ahead,
     long latest,
-    OptionalLong fleet) {
+    OptionalLong fleet,
+    List<Place> elsewhere) {
+  /** It has the first {@code position} answers of that log. */
+  record Place(long log, long position, long fresh) {}
+
+  private static final int MAX_ELSEWHERE = 8;
+
+  Optional<Place> placeIn(long name) {
+    return places().filter(place -> place.log == name).findFirst();
+  }
+
+  /**
+   * A subscriber that comes back to a node goes on from its place there. Otherwise one that changes
+   * nodes often would never get through a burst of answers that no progress divides.
+   */
+  List<Place> placesOutside(long name) {
+    List<Place> all = places().filter(place -> place.log != name).toList();
+    return all.subList(Math.max(0, all.size() - MAX_ELSEWHERE), all.size());
+  }
+
+  private Stream<Place> places() {
+    return Stream.concat(elsewhere.stream(), Stream.of(new Place(log, position, fresh)));
+  }
+
   String encode() {
     Out out =
         new Out().natural(program).fixed(log).natural(position).natural(fresh).signed(through);
     out.list(ahead, (digest, o) -> o.fixed(digest)).signed(ahead.isEmpty() ? 0 : latest);
     fleet.ifPresent(out::natural);
+    if (fleet.isPresent() && !elsewhere.isEmpty()) {
+      out.list(elsewhere, (one, o) -> o.fixed(one.log).natural(one.position).natural(one.fresh));
+    }
     return Token.of(out);
   }
 
@@ -52,6 +80,7 @@ record Bookmark(
         through,
         ahead,
         ahead.isEmpty() ? Time.NEVER : latest,
-        in.hasMore() ? OptionalLong.of(in.natural()) : OptionalLong.empty());
+        in.hasMore() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
+ in.hasMore() ? in.list(_ -> new Place(in.fixed(), in.natural(), in.natural())) : List.of());
   }
 }

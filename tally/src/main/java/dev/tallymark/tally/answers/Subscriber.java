@@ -37,6 +37,9 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   /** It came with this many of the log's answers. */
   private final long sent;
 
+  /** Its places at other nodes, until it has come to the end of this log. */
+  private List<Bookmark.Place> elsewhere;
+
   private boolean cancelled;
   private long positionWhenTold;
   private long position;
@@ -57,11 +60,14 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     named = bookmark.map(Bookmark::ahead).orElse(List.of());
     namedThrough = bookmark.map(Bookmark::latest).orElse(Time.NEVER);
     ahead = new Ahead(named, namedThrough);
-    Optional<Bookmark> here =
-        bookmark.filter(mark -> mark.log() == log.name() && mark.position() <= log.length());
-    sent = here.map(Bookmark::position).orElse(0L);
+    Optional<Bookmark.Place> here =
+        bookmark
+            .flatMap(mark -> mark.placeIn(log.name()))
+            .filter(place -> place.position() <= log.length());
+    elsewhere = bookmark.map(mark -> mark.placesOutside(log.name())).orElse(List.of());
+    sent = here.map(Bookmark.Place::position).orElse(0L);
     // What it had since its last progress is read again, unsent, for the next progress to name.
-    position = sent - Math.min(here.map(Bookmark::fresh).orElse(0L), MAX_READ_AGAIN);
+    position = sent - Math.min(here.map(Bookmark.Place::fresh).orElse(0L), MAX_READ_AGAIN);
     positionWhenTold = position;
   }
 
@@ -106,6 +112,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       positionWhenTold = position;
       named = ahead.beyond(through);
       namedThrough = ahead.latest();
+      elsewhere = next.onTheWay ? elsewhere : List.of();
       events.add(new Tally.Progress(through, log.writtenOff(through), cursor()));
     }
     if (goal == null && !next.onTheWay && !suspended.equals(log.suspended())) {
@@ -204,7 +211,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             through,
             named,
             namedThrough,
-            OptionalLong.of(fleet))
+            OptionalLong.of(fleet), elsewhere)
         .encode();
   }
 }

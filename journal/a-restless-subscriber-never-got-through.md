@@ -1,0 +1,11 @@
+# A subscriber that changed nodes often never got through a burst
+
+**How it showed.** `checks/run.py spill --seed 42` and `backlog --seed 51` failed once their subscribers went on changing nodes in the middle of a burst. The nodes had all answers, but one subscriber's `progress` stood still for a minute.
+
+**Cause.** A cursor had a place in one node's log only. At any other node the subscriber began again at its last `progress`, and 100,000 answers with one time have none between them.
+
+**Fix.** A cursor also keeps its places in up to eight other logs, until the subscriber has come to the end of one. Back at a node, it goes on from its place there.
+
+**Test.** `RestlessSubscriberTest`, and its mutant.
+
+**Cost.** Such a cursor is up to 200 characters longer. The places are at its end, where an older build ignores them. The subscriber may still get each answer of the burst once from each node.

@@ -1,0 +1,58 @@
+package dev.tallymark.simulator;
+import java.util.ArrayList;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A subscriber changes nodes more often than a burst of answers with one time takes to read. */
+class RestlessSubscriberTest {
+  private static final int PARCELS = 5_000;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 3, 1);
+  private final Set<List<Object>> rows = new HashSet<>();
+  private Optional<String> cursor = Optional.empty();
+  private long progress;
+
+  @Test
+  void itGetsThroughAndLosesNothingThoughANodeLosesItsDiskMeanwhile() {
+    Deployment seen =
+        fleet.deploy("seen", ".decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.");
+    fleet.scans(IntStream.range(0, PARCELS).mapToObj(i -> "p" + i).toList(), "d000", HOUR, "out");
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+
+    for (int turn = 0; turn < 60 && progress < HOUR; turn++) {
+      readSome("t" + turn % 3, seen);
+      if (turn == 10) {
+        fleet.wipeAndStart("t0");
+        fleet.world.run(30_000);
+      }
+    }
+
+    assertThat(progress).isEqualTo(HOUR);
+    assertThat(rows.size()).isEqualTo(PARCELS);
+  }
+
+  private void readSome(String node, Deployment program) {
+    Tally.Subscription subscription = fleet.tally(node).node().subscribe(program, cursor, () -> {});
+    var events = new ArrayList<Tally.Event>();
+    for (int polls = 0; polls < 1_000 && events.size() < 500; polls++) {
+      events.addAll(subscription.poll(100));
+    }
+    subscription.cancel();
+    rows.addAll(ScriptedFleet.rowsOf(events));
+    for (Tally.Event event : events) {
+      cursor = event.cursor().isEmpty() ? cursor : Optional.of(event.cursor());
+      progress = event instanceof Tally.Progress told ? told.through() : progress;
+    }
+  }
+}
