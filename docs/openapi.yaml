@@ -185,6 +185,35 @@ paths:
           description: 'The setting is durable on both members.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Clock'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/sources:
+    get:
+      operationId: getSources
+      tags: [depot]
+      summary: 'The id of the topic that each source of this depot reads'
+      description: Takes this depot's token.
+      responses:
+        '200':
+          description: 'The ids, by source.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Sources'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: noteSource
+      tags: [depot]
+      summary: 'Note the id of the topic that a source reads'
+      description: Takes this depot's token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [source, id]
+              properties: {source: {type: string}, id: {type: string}}
+      responses:
+        '200':
+          description: 'The id is durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Sources'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/counts/{stream}:
     get:
       operationId: countFacts
@@ -1339,6 +1368,12 @@ components:
       properties:
         acked: {type: integer, format: int64}
         late: {type: array, items: {type: integer, format: int64}}
+    Sources:
+      type: object
+      additionalProperties: false
+      required: [ids]
+      properties:
+        ids: {type: object, additionalProperties: {type: string}}
     ClockSetting:
       type: object
       required: [mode]

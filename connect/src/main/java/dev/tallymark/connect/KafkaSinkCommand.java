@@ -1,8 +1,5 @@
 package dev.tallymark.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tallymark.client.Event;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,22 +22,6 @@ final class KafkaSinkCommand implements Callable<Integer> {
 
   @Mixin private Relay relay;
   @Mixin private KafkaOptions kafka;
-
-  private record KafkaSink(Outlet outlet) implements Sink {
-    @Override
-    public void send(String program, Event.Answer answer) {
-      outlet.send(
-          Sink.identity(program, answer).getBytes(UTF_8),
-          Sink.body(program, answer).getBytes(UTF_8),
-          "tallymark-seal",
-          answer.json().get("seal").toString());
-    }
-
-    @Override
-    public void flush() {
-      outlet.flush();
-    }
-  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -202,7 +202,7 @@ final class KafkaSource {
     return Math.min(reached.at.toEpochMilli(), depotNow - since);
   }
 
-  private void close(Survey reached) throws InterruptedException {
+  private void close(Survey reached) throws IOException, InterruptedException {
     long through =
         switch (terms.closes) {
           case CLOCK -> reached.calm ? timeOf(reached) - terms.allowance.toMillis() : closed;
@@ -210,6 +210,8 @@ final class KafkaSource {
           case NONE -> closed;
         };
     if (through > closed) {
+      // A topic that was made again since the survey may have outgrown its ends already.
+      var _ = partitions.requireSameTopics();
       delivery.close(through, terms.closing);
       closed = through;
     }

@@ -126,6 +126,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
             admin,
             kafka.consumer(reader),
             new TopicIds(kafka, admin, reader),
+            new DepotWitness(client, reader),
             List.copyOf(streams.keySet()));
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();

@@ -1,5 +1,8 @@
 package dev.tallymark.connect;
 
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.apache.kafka.clients.producer.Producer;
@@ -19,6 +22,27 @@ final class Outlet {
 
   /** {@code headers} are names and values in turn. */
   void send(byte @Nullable [] key, byte @Nullable [] value, String... headers) {
+    send(failed -> failure = failed, key, value, headers);
+  }
+
+  /** {@code tooLarge} runs on any thread, before the next {@link #flush} returns. */
+  void sendUnlessTooLarge(Runnable tooLarge, byte[] key, byte[] value, String... headers) {
+    send(
+        failed -> {
+          if (failed instanceof RecordTooLargeException
+              || failed instanceof RecordBatchTooLargeException) {
+            tooLarge.run();
+          } else {
+            failure = failed;
+          }
+        },
+        key,
+        value,
+        headers);
+  }
+
+  private void send(
+      Consumer<Exception> onFailure, byte @Nullable [] key, byte @Nullable [] value, String[] headers) {
     var record = new ProducerRecord<byte[], byte[]>(topic, key, value);
     for (int i = 0; i < headers.length; i += 2) {
       record.headers().add(headers[i], headers[i + 1].getBytes(UTF_8));
@@ -28,7 +52,7 @@ final class Outlet {
             record,
             (_, failed) -> {
               if (failed != null) {
-                failure = failed;
+                onFailure.accept(failed);
               }
             });
   }

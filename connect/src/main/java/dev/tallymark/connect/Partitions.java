@@ -1,5 +1,7 @@
 package dev.tallymark.connect;
 
+import java.util.stream.Stream;
+import java.util.Collection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,6 +45,7 @@ final class Partitions {
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final TopicIds earlier;
+  private final DepotWitness witness;
   private final List<String> topics;
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Map<TopicPartition, Long> marks = new HashMap<>();
@@ -58,7 +61,8 @@ final class Partitions {
   private long committedAt = System.nanoTime();
 
   Partitions(
-      Admin admin, KafkaConsumer<byte[], byte[]> consumer, TopicIds earlier, List<String> topics) {
+      Admin admin, KafkaConsumer<byte[], byte[]> consumer, TopicIds earlier, DepotWitness witness, List<String> topics) {
+    this.witness = witness;
     this.earlier = earlier;
     this.admin = admin;
     this.consumer = consumer;
@@ -71,16 +75,8 @@ final class Partitions {
    */
   Map<TopicPartition, Long> survey() throws IOException, InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
-    for (TopicDescription topic : await(admin.describeTopics(topics).allTopicNames()).values()) {
-      if (!ids.containsKey(topic.name())) {
-        requireSameAsEarlier(topic);
-        ids.put(topic.name(), topic.topicId());
-      }
-      if (!topic.topicId().equals(ids.get(topic.name()))) {
-        consumer.commitSync(
-            Map.of(new TopicPartition(topic.name(), 0), new OffsetAndMetadata(0, MADE_AGAIN)));
-        throw madeAgain(topic.name());
-      }
+    witness.renew();
+    for (TopicDescription topic : requireSameTopics()) {
       topic
           .partitions()
           .forEach(
@@ -106,25 +102,52 @@ final class Partitions {
     return ends;
   }
 
+  /** Stops if a topic is no longer the one that has been read. Returns them as they are now. */
+  Collection<TopicDescription> requireSameTopics() throws IOException, InterruptedException {
+    Collection<TopicDescription> now = await(admin.describeTopics(topics).allTopicNames()).values();
+    for (TopicDescription topic : now) {
+      if (!ids.containsKey(topic.name())) {
+        requireSameAsEarlier(topic);
+        ids.put(topic.name(), topic.topicId());
+      }
+      if (!topic.topicId().equals(ids.get(topic.name()))) {
+        consumer.commitSync(
+            Map.of(new TopicPartition(topic.name(), 0), new OffsetAndMetadata(0, MADE_AGAIN)));
+        throw madeAgain(topic.name());
+      }
+    }
+    return now;
+  }
+
   /** Stops if the group read another topic of this name, unless its offsets have been reset. */
   private void requireSameAsEarlier(TopicDescription topic)
       throws IOException, InterruptedException {
     var first = new TopicPartition(topic.name(), 0);
-    // A source always commits a mark, and a reset has none. This is read before the id, since a
-    // standby may meanwhile write the new id and then commit.
-    boolean reset =
-        consumer.committed(Set.of(first)).get(first) instanceof OffsetAndMetadata offset
-            && offset.metadata().isEmpty();
+    // A standby may meanwhile write the id to Kafka, then to the depot, and then commit. So these
+    // are read in the opposite order.
+    OffsetAndMetadata offset = consumer.committed(Set.of(first)).get(first);
+    Optional<String> atDepot = witness.read(topic.name());
+    // A source always commits a mark, and a reset has none.
+    boolean reset = offset != null && offset.metadata().isEmpty();
     try {
       earlier.prepare(topic.partitions().getFirst().replicas().size());
-      Optional<Uuid> id = earlier.read(topic.name());
-      if (id.equals(Optional.of(topic.topicId()))) {
-        return;
-      }
-      if (id.isPresent() && !reset) {
+      Optional<Uuid> inKafka = earlier.read(topic.name());
+      String id = topic.topicId().toString();
+      boolean another =
+          Stream.concat(inKafka.map(Uuid::toString).stream(), atDepot.stream())
+              .anyMatch(known -> !known.equals(id));
+      if (another && !reset) {
         throw madeAgain(topic.name());
       }
-      earlier.write(topic.name(), topic.topicId());
+      if (atDepot.isPresent() && inKafka.isEmpty() && offset == null) {
+        throw new Stop(
+            "Kafka has lost what it knew of this source, so records of %s may be lost too. To go on without them, reset the group's offsets to the earliest."
+                .formatted(topic.name()));
+      }
+      if (!inKafka.equals(Optional.of(topic.topicId()))) {
+        earlier.write(topic.name(), topic.topicId());
+      }
+      witness.write(topic.name(), topic.topicId());
     } catch (AuthorizationException | PolicyViolationException e) {
       throw new Stop(
           "Kafka does not let the source make, read or write the topic %s, by which it knows a topic that was deleted unread. Make it, compacted and with one partition, and grant those rights: %s"

@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import java.util.Map;
 import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
@@ -98,6 +99,14 @@ public interface Depot {
    * be sure, or the log no longer has that place.
    */
   void recount(int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done);
+
+  /**
+   * Notes the id of the topic that each of these sources reads, and gives all such ids once they
+   * are durable on both members. Empty if the member cannot be sure of that.
+   */
+  default void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
+    done.accept(Optional.empty());
+  }
 
   /** What has left the whole site, by account. Empty if this node's copy may be old. */
   default void ledger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {

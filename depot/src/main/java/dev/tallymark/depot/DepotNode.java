@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.disclose.Account;
@@ -162,6 +163,17 @@ public final class DepotNode implements Depot {
             done.accept(
                 response instanceof Response.Counted(Recount recount)
                     ? Optional.of(recount)
+                    : Optional.empty()));
+  }
+
+  @Override
+  public void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
+    submit(
+        new Request.NoteSources(news),
+        response ->
+            done.accept(
+                response instanceof Response.Sources(Map<String, String> ids)
+                    ? Optional.of(ids)
                     : Optional.empty()));
   }
 

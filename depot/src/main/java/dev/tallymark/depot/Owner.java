@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import java.util.Map;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
@@ -170,6 +171,8 @@ final class Owner {
       case Request.CloseAhead close -> closeAhead(close, done);
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
+      case Request.NoteSources(Map<String, String> news) ->
+ lead.whenConfirmed(() -> noteSources(news, done));
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
@@ -211,6 +214,11 @@ final class Owner {
       done.accept(
           new Response.Replied(new Depot.Unavailable("another call set the clock meanwhile")));
     }
+  }
+
+  private void noteSources(Map<String, String> news, Consumer<Response> done) {
+    var ids = new Response.Sources(new SourceTopics(log, lead, host.random()).note(news));
+    lead.whenCommitted(() -> done.accept(ids));
   }
 
   private void replyWithClock(Consumer<Response> done) {

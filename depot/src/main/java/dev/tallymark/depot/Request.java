@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import java.util.Map;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -29,6 +30,9 @@ sealed interface Request {
   /** Does nothing unless it is the next revision, so a delayed copy cannot undo a later setting. */
   record SetClock(Entry.ClockSetting setting) implements Request {}
 
+  /** With no news it only reads. */
+  record NoteSources(Map<String, String> news) implements Request {}
+
   default long weight() {
     return this instanceof Append append ? Entries.weight(append.rows()) : 0;
   }
@@ -46,6 +50,7 @@ sealed interface Request {
         changes.write(out.octet(9));
         out.raw(request.encode());
       }
+      case NoteSources(Map<String, String> news) -> SourceTopics.write(news, out.octet(41));
       case ReadClock() -> out.octet(4);
       case SetClock(Entry.ClockSetting setting) -> setting.write(out.octet(5));
       case CloseAhead(long through, List<Integer> streams) ->
@@ -78,6 +83,7 @@ sealed interface Request {
               in.index(),
               in.signed(),
               in.flag() ? Optional.of(Recount.read(in)) : Optional.empty());
+      case 41 -> new NoteSources(SourceTopics.read(in));
       case 4 -> new ReadClock();
       case 5 -> new SetClock(Entry.ClockSetting.read(in));
       default -> throw new In.Malformed("not a request");

@@ -94,7 +94,6 @@ class LesserPromisesTest {
 
   /** K34. The plan was made for a schema in which the signer is not private. */
   @Test
-  @KnownBug("refuses a forged plan")
   void aDepotRefusesAPlanThatSendsAPrivateColumn() throws IOException {
     String open = schemaText().replace(" blinded,", ",").replace("symbol private", "symbol");
     Schema forged = Language.schema(new Source("schema.dl", open)).orElseThrow();

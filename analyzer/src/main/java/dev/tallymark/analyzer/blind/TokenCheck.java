@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.blind;
 
+import dev.tallymark.language.core.Schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Variables;
@@ -35,26 +36,36 @@ import java.util.Set;
  * that are known to be open. On the shards a marked column may be used only as a token can.
  */
 public final class TokenCheck {
-  private final Plan plan;
+  private final Schema schema;
   private final Map<String, Relation> relations = new HashMap<>();
   private final Set<String> read = new HashSet<>();
   private final Set<Diagnostic> refusals = new LinkedHashSet<>();
 
-  private TokenCheck(Plan plan) {
-    this.plan = plan;
-    plan.schema().streams().forEach(stream -> relations.put(stream.name(), stream));
+  private TokenCheck(Schema schema) {
+    this.schema = schema;
+    schema.streams().forEach(stream -> relations.put(stream.name(), stream));
   }
 
   /** For a plan that is laid out for a fleet. */
   public static Result<Plan> check(Plan plan) {
-    var check = new TokenCheck(plan);
+    var check = new TokenCheck(plan.schema());
     for (Stage stage : plan.stages()) {
       stage.tables().forEach(check::note);
       steps(stage).forEach(step -> check.read.addAll(Steps.inputs(step)));
     }
     check.atDepots(plan.stages().getFirst());
-    plan.stages().stream().skip(1).forEach(check::onShards);
+    plan.stages().stream().skip(1).forEach(stage -> check.onShards(stage, plan));
     return Result.of(plan, List.copyOf(check.refusals));
+  }
+
+  /** The ways in which a blinded value could leave a depot's stage in the clear. */
+  public static List<Diagnostic> leaksAtDepots(Stage stage, Schema schema) {
+    var check = new TokenCheck(schema);
+    if (stage.tables().stream().anyMatch(table -> marks(table.relation()).length > 0)) {
+      stage.tables().forEach(table -> check.relations.put(table.relation().name(), table.relation()));
+      check.atDepots(stage);
+    }
+    return List.copyOf(check.refusals);
   }
 
   private static List<Step> steps(Stage stage) {
@@ -139,7 +150,7 @@ public final class TokenCheck {
     return open;
   }
 
-  private void onShards(Stage stage) {
+  private void onShards(Stage stage, Plan plan) {
     for (Step step : steps(stage)) {
       refusals.addAll(
           TokenUses.misuses(step, this::isMarked, !read.contains(step.head().relation())));
@@ -175,7 +186,7 @@ public final class TokenCheck {
 
   /** The depots blind an arrangement's rows by the schema, whatever the plan says. */
   private boolean isMarkedAsArranged(Relation relation, ArrangementSpec spec) {
-    return spec.isAllowedBy(plan.schema())
-        && Arrays.equals(marks(relation), spec.tokenIndexes(plan.schema()));
+    return spec.isAllowedBy(schema)
+        && Arrays.equals(marks(relation), spec.tokenIndexes(schema));
   }
 }

@@ -41,14 +41,18 @@ public final class LeakCheck {
 
   public static Result<Plan> check(Plan plan) {
     var leaks = new ArrayList<Diagnostic>();
-    for (Stage stage : plan.stages()) {
-      var check = new LeakCheck(stage, leaks);
-      if (!check.flow.isEmpty()) {
-        stage.tables().forEach(check::table);
-        stage.strata().forEach(steps -> steps.forEach(check::step));
-      }
-    }
+    plan.stages().forEach(stage -> leaks.addAll(leaks(stage)));
     return Result.of(plan, leaks);
+  }
+
+  /** The ways in which a private value could leave one stage. */
+  public static List<Diagnostic> leaks(Stage stage) {
+    var check = new LeakCheck(stage, new ArrayList<>());
+    if (!check.flow.isEmpty()) {
+      stage.tables().forEach(check::table);
+      stage.strata().forEach(steps -> steps.forEach(check::step));
+    }
+    return check.leaks;
   }
 
   private void table(Table table) {

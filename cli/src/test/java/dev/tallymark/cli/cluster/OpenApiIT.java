@@ -84,6 +84,8 @@ class OpenApiIT {
     api.call(depot.as(""), "POST", "/v1/close", "", 401);
     api.call(depot.as(adminToken), "PUT", "/v1/clock", "{\"mode\": \"manual\"}", 200);
     api.call(depot, "GET", "/v1/clock", "", 200);
+    api.call(depot, "PUT", "/v1/sources", "{\"source\": \"g/t\", \"id\": \"x\"}", 200);
+    api.call(depot, "GET", "/v1/sources", "", 200);
     api.call(depot.as(adminToken), "GET", "/v1/disclosures", "", 200);
     api.call(depot, "POST", "/v1/snapshot", "", 200);
     api.call(depot.as(adminToken), "POST", "/v1/close", "{\"through\": 1, \"ahead\": true}", 200);

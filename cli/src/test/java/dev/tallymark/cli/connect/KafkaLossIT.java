@@ -1,12 +1,17 @@
 package dev.tallymark.cli.connect;
 
+import org.apache.kafka.clients.admin.NewTopic;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CountDownLatch;
+import java.util.TreeMap;
+import java.util.HashMap;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.server.Json;
 import java.io.IOException;
@@ -208,9 +213,7 @@ class KafkaLossIT {
     assertThat(site.parcels("d000", "scan")).contains("new 1", "new 2");
   }
 
-  /** The source keeps nothing outside Kafka. */
   @Test
-  @KnownBug("went on without a word")
   void aKafkaThatLostEverythingWhileTheSourceWasDownStopsIt() throws Exception {
     String line = readAndThenLose("wiped");
     site.broker.admin.deleteTopics(List.of("tallymark-sources")).all().get();
@@ -228,6 +231,93 @@ class KafkaLossIT {
           .isNotNull()
           .hasMessageContaining("made again");
     }
+  }
+
+  @Test
+  void aTopicThatIsMadeAgainUnderARunningSourceLetsNoClosePass() throws Exception {
+    site.topic("under", 1);
+    var closes = new CopyOnWriteArrayList<Long>();
+    var hold = new AtomicBoolean();
+    var held = new CountDownLatch(1);
+    var remade = new CountDownLatch(1);
+    var now = new AtomicLong(1_000_000);
+    HttpServer depot =
+        fakeNode(
+            "manual",
+            closes,
+            path -> {
+              // The source asks the time between its survey and its close.
+              if (path.equals("/v1/clock") && hold.getAndSet(false)) {
+                held.countDown();
+                remade.await();
+                closes.clear();
+              }
+              return now.addAndGet(600_000);
+            });
+    try (Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic under=scan --closes clock --grace 0s --group under --url "
+                + urlOf(depot))) {
+      Site.eventually(source, "a close", () -> !closes.isEmpty());
+      hold.set(true);
+      Site.eventually(source, "the next survey", () -> held.getCount() == 0);
+      site.broker.admin.deleteTopics(List.of("under")).all().get();
+      site.topic("under", 1);
+      send("under", "unread", 1);
+      remade.countDown();
+      assertThat(source.lastWords()).contains("made again");
+      assertThat(closes).isEmpty();
+    } finally {
+      remade.countDown();
+      depot.stop(0);
+    }
+  }
+
+  @Test
+  void anAnswerThatIsTooLargeForTheTopicComesInParts() throws Exception {
+    var small = new NewTopic("parts", 1, (short) 1).configs(Map.of("max.message.bytes", "40000"));
+    site.broker.admin.createTopics(List.of(small)).all().get();
+    // One is too large for the topic, one for the client too, and the last is ordinary.
+    String source =
+        """
+        .decl o(s: symbol) .output o
+        o(replace(p, "é", "%s")) :- scan{parcel: p, status: "wide"}.
+        """
+            .formatted("😀".repeat(500));
+    site.cluster
+        .node("t0")
+        .as(site.cluster.adminToken())
+        .insist("PUT", "/v1/programs/wide", source)
+        .is(201);
+    List<String> parcels = List.of("é".repeat(50), "é".repeat(600), "short");
+    for (String parcel : parcels) {
+      String fact = scan(parcel, "d000", System.currentTimeMillis()).replace("arrive", "wide");
+      site.cluster.node("d000-a").insist("POST", "/v1/facts/scan", fact).is(200);
+    }
+    var wanted = parcels.stream().map(parcel -> parcel.replace("é", "😀".repeat(500))).toList();
+    try (Connector sink =
+        site.start("kafka-sink --program wide --topic parts --cursor " + temp.resolve("wide"))) {
+      Site.eventually(sink, "all answers", () -> joined("parts").containsAll(wanted));
+    }
+  }
+
+  /** The values of the answers that a topic has whole, or in all their parts. */
+  private List<String> joined(String topic) throws Exception {
+    var bodies = new ArrayList<String>();
+    var copies = new HashMap<String, TreeMap<Integer, String>>();
+    for (var record : site.broker.read(topic)) {
+      var value = Json.MAPPER.readTree(record.value());
+      if (record.headers().lastHeader("tallymark-part") == null) {
+        bodies.add(record.value());
+        continue;
+      }
+      var parts = copies.computeIfAbsent(value.get("copy").asString(), _ -> new TreeMap<>());
+      parts.put(value.get("part").asInt(), value.get("text").asString());
+      if (parts.size() == value.get("parts").asInt()) {
+        bodies.add(String.join("", parts.values()));
+      }
+    }
+    return bodies.stream().map(body -> Json.MAPPER.readTree(body).at("/row/s").asString()).toList();
   }
 
   /** Makes a topic again while its source is down, and returns that source's arguments. */
@@ -256,11 +346,14 @@ class KafkaLossIT {
 
   /** Its time of day is far behind this machine's, and it has one reply to every call. */
   private static HttpServer fakeNode(String clock, List<Long> closes) throws IOException {
-    byte[] reply =
-        "{'depot': 'd000', 'clock': '%s', 'streams': [{'name': 'scan'}], 'now': 1000000}"
-            .formatted(clock)
-            .replace('\'', '"')
-            .getBytes(UTF_8);
+    return fakeNode(clock, closes, _ -> 1_000_000);
+  }
+
+  private interface TimeOfDay {
+    long forCallTo(String path) throws InterruptedException;
+  }
+
+  private static HttpServer fakeNode(String clock, List<Long> closes, TimeOfDay now) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -270,8 +363,15 @@ class KafkaLossIT {
             if (exchange.getRequestURI().getPath().equals("/v1/close")) {
               closes.add(Json.MAPPER.readTree(exchange.getRequestBody()).get("through").asLong());
             }
+            byte[] reply =
+                "{'depot': 'd000', 'clock': '%s', 'streams': [{'name': 'scan'}], 'now': %d}"
+                    .formatted(clock, now.forCallTo(exchange.getRequestURI().getPath()))
+                    .replace('\'', '"')
+                    .getBytes(UTF_8);
             exchange.sendResponseHeaders(200, reply.length);
             exchange.getResponseBody().write(reply);
+          } catch (InterruptedException e) {
+            throw new IOException(e);
           }
         });
     server.start();

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.analyzer.share.OutlineCheck;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.node.CloseTrace;
@@ -303,6 +304,11 @@ final class Parts {
     fuel.spend(deployment.outline().isPresent() ? WORK_A_START : WORK_A_COMPILATION);
     Outline outline =
         deployment.outline().orElseGet(() -> Planned.of(deployment, works.genesis()).outline());
+    if (OutlineCheck.refusal(outline, works.genesis().schema()).orElse(null) instanceof String why) {
+      suspended.put(deployment.id(), new Suspended(deployment.id(), why));
+      lost.accept(deployment.id());
+      return;
+    }
     var program = new Program(deployment, outline, works, this);
     running.put(program.id(), program);
     starts++;

@@ -34,6 +34,12 @@ final class States {
     return found == null ? OptionalLong.empty() : OptionalLong.of(found.getValue());
   }
 
+  /** The last entry of the program's latest state. */
+  OptionalLong latest(long program) {
+    Map.Entry<Long, Long> found = known().getOrDefault(program, new TreeMap<>()).lastEntry();
+    return found == null ? OptionalLong.empty() : OptionalLong.of(found.getValue());
+  }
+
   void add(Entry.State state, long at, Batch batch) {
     batch.put(key(state, at), new byte[0]);
     if (known != null) {

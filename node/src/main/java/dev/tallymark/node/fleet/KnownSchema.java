@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
 import java.util.List;
@@ -38,8 +40,28 @@ public final class KnownSchema {
   /** Does nothing unless they reach further than what it knows. */
   public synchronized void learn(SchemaChanges changes) {
     if (changes.revision() > known.changes.revision()) {
-      known = new Known(changes, changes.revisions(founding()));
+      List<Schema> revisions = changes.revisions(founding());
+      if (keepsProtection(revisions.getLast())) {
+        known = new Known(changes, revisions);
+      }
     }
+  }
+
+  /** Forged news could declare again, as open, a column that was added as private or blinded. */
+  private boolean keepsProtection(Schema after) {
+    List<Relation> streams = known.revisions.getLast().streams();
+    for (int stream = 0; stream < Math.min(streams.size(), after.streams().size()); stream++) {
+      List<Column> old = streams.get(stream).columns();
+      List<Column> now = after.streams().get(stream).columns();
+      for (int i = 0; i < Math.min(old.size(), now.size()); i++) {
+        Column.Role role = old.get(i).role();
+        if ((role == Column.Role.PRIVATE || role == Column.Role.BLINDED)
+            && now.get(i).role() != role) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Learns each revision before the watchers that are added later hear of it. */

@@ -24,6 +24,7 @@ public final class Api {
   private static final String FACTS = "/v1/facts/:stream";
   private static final String CLOSE = "/v1/close";
   private static final String CLOCK = "/v1/clock";
+  private static final String SOURCES = "/v1/sources";
   private static final String PROGRAMS = "/v1/programs";
   private static final String PROGRAM = PROGRAMS + "/:name";
   private static final String ANSWERS = PROGRAM + "/answers";
@@ -86,6 +87,9 @@ public final class Api {
     var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
     routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));
     routes.add("PUT", CLOCK, gate.forAdmin(site.unlessWrittenOff(clock::put)));
+    var sources = new SourceCalls(supervisor, bodies);
+    routes.add("GET", SOURCES, gate.forDepot(depot, site.unlessWrittenOff(sources::get)));
+    routes.add("PUT", SOURCES, gate.forDepot(depot, site.unlessWrittenOff(sources::put)));
     routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
@@ -201,6 +205,8 @@ public final class Api {
     routes.add("POST", CLOSE, elsewhere);
     routes.add("GET", CLOCK, elsewhere);
     routes.add("PUT", CLOCK, elsewhere);
+    routes.add("GET", SOURCES, elsewhere);
+    routes.add("PUT", SOURCES, elsewhere);
     routes.add("GET", "/v1/disclosures", elsewhere);
     return routes;
   }
