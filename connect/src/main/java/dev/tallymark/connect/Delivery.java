@@ -94,7 +94,7 @@ final class Delivery {
    * wrong.
    */
   boolean isFarAhead(long mark) throws InterruptedException {
-    if (mark > latestMark && mark != Long.MAX_VALUE) {
+    if (mark > latestMark) {
       boolean followsTimeOfDay =
           insist(depot::schema).path("fleet_clock").asString("").equals("wall");
       latestMark = followsTimeOfDay ? depotTime() + MAX_AHEAD.toMillis() : Long.MAX_VALUE;

@@ -464,6 +464,13 @@ public final class Simulation {
 
   private void checkWaiting(Tally.Waiting waiting) {
     DepotRecord depot = cluster.depots().get(waiting.depot());
+    if (waiting.stream().equals(Tally.Waiting.DISCLOSURE)) {
+      Violation.check(
+          depot != null && waiting.through() < waiting.needed(),
+          "a depot that is asked to disclose holds progress back",
+          waiting);
+      return;
+    }
     Violation.check(
         depot != null
             && waiting.through() <= depot.closed(Revisions.NEWEST.streamNumber(waiting.stream()))

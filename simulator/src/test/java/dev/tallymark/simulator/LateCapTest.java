@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,6 +68,34 @@ class LateCapTest {
       fleet.world.run(30_000);
       assertThat(answers("spells")).isEqualTo(1);
     }
+  }
+
+  @Test
+  void theConstantsOfEarlierProgramsCountAsGuesses() {
+    deploy("few", tries(0, 3), "eve");
+    deploy("many", tries(3, 9), "eve");
+    cap(DisclosureCap.ofGuesses("eve"), OptionalLong.of(5));
+    cap(DisclosureCap.ofAuthor("eve"), OptionalLong.of(0));
+    scan();
+    assertThat(guessesMade()).isEqualTo(3);
+    assertThat(fleet.tally("t2").node().suspended(program("few"))).isEmpty();
+    assertThat(fleet.tally("t2").node().suspended(program("many")).orElseThrow()).contains("guesses");
+
+    cap(DisclosureCap.ofGuesses("eve"), OptionalLong.of(9));
+    fleet.catalog.apply(new Change.ResumeProgram(program("many").id(), 1, Optional.empty()));
+    fleet.settle();
+    assertThat(guessesMade()).isEqualTo(9);
+    assertThat(fleet.tally("t2").node().suspended(program("many"))).isEmpty();
+  }
+
+  private long guessesMade() {
+    return requireNonNull(fleet.catalog.fleet().blinding().caps().get(DisclosureCap.ofGuesses("eve"))).drawn();
+  }
+
+  private static String tries(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj("o(t) :- scan{parcel: \"N%d\", at: t}.\n"::formatted)
+        .collect(Collectors.joining("", HEAD, ""));
   }
 
   private void deploy(String name, String source, String author) {

@@ -69,7 +69,6 @@ class LesserPromisesTest {
 
   /** K33. Two depots count each value. */
   @Test
-  @KnownBug("discloses only what it shows")
   void anExplanationDisclosesOnlyWhatItShows() throws IOException {
     Map<String, List<List<Object>>> statics =
         Map.of("route_stop", List.of(List.of("r", "d000")), "region", List.of());
@@ -112,7 +111,6 @@ class LesserPromisesTest {
 
   /** K35. */
   @Test
-  @KnownBug("names a depot while disclosure is stuck")
   void waitingNamesADepotWhileNoneDiscloses() {
     var fleet = ScriptedFleet.blinded(2, 2, 1);
     Deployment missing = fleet.deploy("missing", example("missing"));
@@ -152,7 +150,6 @@ class LesserPromisesTest {
 
   /** K38. */
   @Test
-  @KnownBug("says that it cannot serve")
   void aTallyNodeThatIsCutOffSaysThatItCannotServe() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment program = fleet.deploy("hit", hits("arrive"));
@@ -215,7 +212,7 @@ class LesserPromisesTest {
   }
 
   /** The sum of the sites' ledgers. */
-  private static long disclosed(World world) {
+  static long disclosed(World world) {
     var values = new AtomicLong();
     world.machines().stream()
         .filter(machine -> machine.name().endsWith("-a"))
@@ -238,7 +235,7 @@ class LesserPromisesTest {
     return IntStream.range(0, count).mapToObj("P%05d"::formatted).toList();
   }
 
-  private static String schemaText() throws IOException {
+  static String schemaText() throws IOException {
     return Files.readString(
         Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl"));
   }

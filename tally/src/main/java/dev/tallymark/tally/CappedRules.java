@@ -1,5 +1,8 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.node.fleet.Blinding;
+import dev.tallymark.node.fleet.Change;
+import java.util.TreeMap;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -18,13 +21,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the analysts' runs that take blinded values apart although a cap applies to them. Such a
+ * Finds the analysts' runs that take blinded values apart, or guess at too many, under a cap. Such a
  * program is refused when it is added, but the cap may come later. One thread may use it.
  */
 final class CappedRules {
@@ -33,37 +35,74 @@ final class CappedRules {
   private static final String REASON =
       "it is under a cap on disclosures, so it may use a blinded value only whole, and this does more: %s. Delete it, or resume it once the cap is lifted";
 
+  private static final String TOO_MANY =
+      "it is under a cap on disclosures, and matches blinded values with more constants than its author has guesses left. Delete it, or resume it once the admin has raised that limit";
+
   private final Genesis genesis;
 
   /** By the id of the run. */
-  private final Map<Long, Optional<String>> takingApart = new HashMap<>();
+  private final Map<Long, Guesses> guesses = new HashMap<>();
 
   CappedRules(Genesis genesis) {
     this.genesis = genesis;
   }
 
-  /** The runs that must not go on. */
-  List<Suspended> brokenIn(Fleet fleet) {
-    takingApart.keySet().removeIf(fleet.removed()::test);
-    var broken = new ArrayList<Suspended>();
+  /**
+   * @param broken the runs that must not go on
+   * @param charges the guesses of runs from before their caps, which have yet to be counted
+   */
+  record Findings(List<Suspended> broken, List<Change.ChargeGuesses> charges) {}
+
+  Findings in(Fleet fleet) {
+    guesses.keySet().removeIf(fleet.removed()::test);
     if (fleet.blinding().caps().isEmpty()) {
-      return broken;
+      return new Findings(List.of(), List.of());
     }
     var areAdmins = new HashMap<String, Boolean>();
     for (Bearer bearer : fleet.tokens().values()) {
       areAdmins.merge(bearer.name(), bearer.isAdmin(), Boolean::logicalOr);
     }
     areAdmins.put(Bearer.ADMIN, true);
+    var broken = new ArrayList<Suspended>();
+    var owed = new TreeMap<String, List<Long>>();
     for (Deployment program : fleet.programs().values()) {
       if (isBound(fleet, program, areAdmins)) {
+        boolean isOlder = capsOn(fleet, program).stream().allMatch(cap -> program.origin() < cap.id());
         for (Deployment run : program.runs().toList()) {
-          takingApart
-              .computeIfAbsent(run.id(), _ -> takesApart(run))
-              .ifPresent(part -> broken.add(new Suspended(run.id(), REASON.formatted(part))));
+          Guesses made = guesses.computeIfAbsent(run.id(), _ -> guessesOf(run));
+          if (made.takesApart().isPresent()) {
+            broken.add(new Suspended(run.id(), REASON.formatted(made.takesApart().get())));
+          } else if (isOlder && !owe(fleet.blinding(), program.author(), made.atBlinded(), owed)) {
+            broken.add(new Suspended(run.id(), TOO_MANY));
+          }
         }
       }
     }
-    return broken;
+    var charges = new ArrayList<Change.ChargeGuesses>();
+    owed.forEach((author, fresh) -> charges.add(new Change.ChargeGuesses(author, fresh)));
+    return new Findings(broken, charges);
+  }
+
+  /** Adds the new ones to what the author owes, unless their limit has no room for them. */
+  private static boolean owe(Blinding blinding, String author, List<Long> made, Map<String, List<Long>> owed) {
+    if (made.isEmpty() || blinding.newGuesses(author, made).isEmpty()) {
+      return true;
+    }
+    List<Long> all = Stream.concat(owed.getOrDefault(author, List.of()).stream(), made.stream()).toList();
+    boolean fits = blinding.hasRoomFor(author, all);
+    if (fits) {
+      owed.put(author, blinding.newGuesses(author, all));
+    }
+    return fits;
+  }
+
+  private static List<DisclosureCap> capsOn(Fleet fleet, Deployment program) {
+    return Stream.of(
+            DisclosureCap.ofAuthor(program.author()),
+            DisclosureCap.ofProgram(program.name()),
+            DisclosureCap.FLEET)
+        .flatMap(scope -> Stream.ofNullable(fleet.blinding().caps().get(scope)))
+        .toList();
   }
 
   /**
@@ -74,13 +113,7 @@ final class CappedRules {
     if (QuestionName.isQuestion(program.name()) || program.priority() == Lane.CRITICAL) {
       return false;
     }
-    List<DisclosureCap> caps =
-        Stream.of(
-                DisclosureCap.ofAuthor(program.author()),
-                DisclosureCap.ofProgram(program.name()),
-                DisclosureCap.FLEET)
-            .flatMap(scope -> Stream.ofNullable(fleet.blinding().caps().get(scope)))
-            .toList();
+    List<DisclosureCap> caps = capsOn(fleet, program);
     return !caps.isEmpty()
         && (areAdmins.get(program.author()) instanceof Boolean isAdmin
             ? !isAdmin
@@ -88,7 +121,7 @@ final class CappedRules {
   }
 
   /** A source that this build cannot read goes on with its stored plan, as it would with no cap. */
-  private Optional<String> takesApart(Deployment run) {
+  private Guesses guessesOf(Deployment run) {
     var source = new Source(run.name(), run.source());
     try {
       return new CompileBudget(CompileBudget.STEPS, () -> {})
@@ -98,10 +131,10 @@ final class CappedRules {
                   Language.check(genesis.atRevision(run.schemaRevision()).schema(), source)
                       .then(program -> Result.of(Guesses.of(program), List.of())))
           .value()
-          .flatMap(Guesses::takesApart);
+          .orElse(Guesses.NONE);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", run.name(), bug);
-      return Optional.empty();
+      return Guesses.NONE;
     }
   }
 }

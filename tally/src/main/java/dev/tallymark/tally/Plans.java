@@ -41,7 +41,7 @@ final class Plans {
   private final Genesis genesis;
   private final Consumer<Map<Long, CompiledProgram>> replacing;
   private final CappedRules cappedRules;
-  private final Consumer<List<Suspended>> forbidding;
+  private final Consumer<CappedRules.Findings> forbidding;
   private final Clock node;
   private final Clock compiler;
   private final List<Clock> helpers = new ArrayList<>();
@@ -58,7 +58,7 @@ final class Plans {
       Host host,
       Genesis genesis,
       Consumer<Map<Long, CompiledProgram>> replacing,
-      Consumer<List<Suspended>> forbidding) {
+      Consumer<CappedRules.Findings> forbidding) {
     this.forbidding = forbidding;
     cappedRules = new CappedRules(genesis);
     this.replacing = replacing;
@@ -145,7 +145,7 @@ final class Plans {
           .ifPresent(plan -> replacements.put(program.id(), plan));
     }
     boolean someAreUnusable = fleet.runs().anyMatch(run -> !of(run).knowsOutputs());
-    List<Suspended> forbidden = cappedRules.brokenIn(fleet);
+    CappedRules.Findings forbidden = cappedRules.in(fleet);
     node.after(
         0,
         () -> {

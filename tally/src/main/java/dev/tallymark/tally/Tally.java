@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.estimate.FleetProfile;
@@ -91,7 +92,13 @@ public interface Tally {
   }
 
   /** {@code through} is how far the depot has closed, and {@code needed} how far it has to next. */
-  record Waiting(String depot, String stream, long through, long needed) {}
+  record Waiting(String depot, String stream, long through, long needed) {
+    /**
+     * In place of a stream: the depot has been asked to disclose values, and none has. {@code
+     * through} is then the progress that this holds the program at.
+     */
+    public static final String DISCLOSURE = "(disclosure)";
+  }
 
   /** A row that would be an answer, but for the closes of the depots that it {@code awaits}. */
   record HeldRow(Relation relation, byte[] values, List<String> awaits) {}
@@ -219,8 +226,21 @@ public interface Tally {
    */
   boolean isWhole();
 
-  /** Whether it has caught up with the critical and the normal lane. */
+  /** Has the tokens in these rows disclosed, on the account of somebody who asks about a program. */
+  default void disclose(Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    done.accept(new DisclosureResult.Unavailable());
+  }
+
+  /** Whether it is {@linkplain #readiness ready}, and new answers can reach it. */
   Health health();
+
+  /**
+   * Whether it has caught up with the critical and the normal lane. A node that is cut off later
+   * still serves what it has.
+   */
+  default Health readiness() {
+    return health();
+  }
 
   /** Whether it can serve the programs of one lane, however far behind the others are. */
   default Health health(Lane lane) {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally;
 
+import java.util.HashSet;
+import dev.tallymark.tally.disclose.DisclosureResult;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -83,12 +85,16 @@ public final class TallyNode implements Tally {
   private final Questions questions;
   private final RestartRecovery recovery;
   private final Witnesses witnesses;
+  private final Isolation isolation;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
 
-  private List<Suspended> forbidden = List.of();
+  private CappedRules.Findings forbidden = new CappedRules.Findings(List.of(), List.of());
   private boolean forbidsAgain;
+
+  /** The authors whose guesses it is having counted. */
+  private final Set<String> charging = new HashSet<>();
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
@@ -123,6 +129,8 @@ public final class TallyNode implements Tally {
             place, new ShardThread(host, place, genesis, this::planOf, pool, propose, handover));
       }
     }
+    isolation = new Isolation(host.clock(), host.name());
+    isolation.follow(catalog.current());
     inquiries = new Inquiries(host, catalog, this::askTwin);
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
@@ -187,6 +195,11 @@ public final class TallyNode implements Tally {
               .orElse(program);
       new HeldAnswers(inquiries, planOf(run), disclosures, asker, done).gather();
     }
+  }
+
+  @Override
+  public void disclose(Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    disclosures.discloseRows(program, asker, rows, done);
   }
 
   @Override
@@ -274,6 +287,15 @@ public final class TallyNode implements Tally {
 
   @Override
   public Health health() {
+    Health readiness = readiness();
+    return readiness instanceof Health.Serving
+            && isolation.trouble(catalog.current()).orElse(null) instanceof String trouble
+        ? new Health.NotServing(trouble + ", so its subscribers may be getting nothing")
+        : readiness;
+  }
+
+  @Override
+  public Health readiness() {
     // Background programs may be behind for as long as others have work.
     return health(Lane.CRITICAL) instanceof Health.NotServing reason ? reason : health(Lane.NORMAL);
   }
@@ -346,6 +368,7 @@ public final class TallyNode implements Tally {
 
   private void follow(Fleet fleet) {
 
+    isolation.follow(fleet);
     answers.follow(fleet);
     recovery.follow(fleet);
     replacements.follow(fleet);
@@ -366,10 +389,15 @@ public final class TallyNode implements Tally {
   }
 
   /** It is repeated, since a twin may be on its way here, or be copied from one that still runs. */
-  private void forbid(List<Suspended> runs) {
-    forbidden = runs;
-    runs.forEach(this::suspendHere);
-    if (!runs.isEmpty() && !forbidsAgain) {
+  private void forbid(CappedRules.Findings findings) {
+    forbidden = findings;
+    findings.broken().forEach(this::suspendHere);
+    for (Change.ChargeGuesses charge : findings.charges()) {
+      if (charging.add(charge.author())) {
+        catalog.propose(charge, _ -> charging.remove(charge.author()));
+      }
+    }
+    if (!(findings.broken().isEmpty() && findings.charges().isEmpty()) && !forbidsAgain) {
       forbidsAgain = true;
       host.clock()
           .after(
@@ -421,7 +449,9 @@ public final class TallyNode implements Tally {
   private void receiveForward(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
+    isolation.heardFrom(from);
     if (route.to() == Route.ANSWERS) {
+      isolation.heardFromShard(route.from());
       answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
     } else {
       threadOf(route.receiver()).hand(twin -> twin.receive(route, from, Forward.read(in)));
@@ -456,6 +486,7 @@ public final class TallyNode implements Tally {
   private void receiveReply(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
+    isolation.heardFrom(from);
     threadOf(route.sender()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 

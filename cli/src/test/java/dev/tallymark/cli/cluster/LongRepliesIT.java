@@ -1,5 +1,6 @@
 package dev.tallymark.cli.cluster;
 
+import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +114,69 @@ class LongRepliesIT {
       assertThat(values.stream().map(value::equals)).containsExactly(true, true, true);
     } finally {
       for (Socket socket : idle) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void sixtyQuestionsWithLongAnswersEndNoNode() throws Exception {
+    String source =
+        ".decl o(s: symbol)\n.output o\no(cat(to_string(n), replace(\"%s\", \"x\", \"%s\"))) :- n = range(0, 3)."
+            .formatted("x".repeat(1000), "y".repeat(2000));
+    callAndReadOneByte(60, "POST /v1/ask", source);
+    Shell.eventually(
+        "a question that is answered",
+        () -> tally.call("POST", "/v1/ask", ".decl o(n: number) .output o o(1).").status() == 200);
+  }
+
+  /** As JSON, the forty copies would take twice the heap. */
+  @Test
+  void subscribersOfALongAnswerThatReadNothingEndNoNode() throws Exception {
+    deploy(
+        "bells",
+        ".decl o(s: symbol)\n.output o\no(replace(\"%s\", \"x\", \"%s\"))."
+            .formatted("x".repeat(2000), "\\a".repeat(1000)),
+        1);
+    callAndReadOneByte(40, "GET /v1/programs/bells/answers", "");
+    tally.insist("DELETE", "/v1/programs/bells", "").is(204);
+  }
+
+  /** A reply that is made whole on the node's first thread would have its length. */
+  @Test
+  void aLongListOfVersionsIsWrittenInPieces() throws Exception {
+    String rules = ".decl o(t: time)\n.output o\no(t) :- scan{at: t, route: \"none\"}.\n//";
+    deploy("listed", rules + "a".repeat(100_000), 0);
+    tally.insist("PUT", "/v1/programs/listed?replace=true", rules + "b".repeat(100_000)).is(200);
+
+    var reply = tally.http().send(tally.request("/v1/programs/listed/versions").build(), BodyHandlers.ofString());
+    assertThat(reply.body().length()).isGreaterThan(200_000);
+    assertThat(reply.headers().firstValue("Content-Length")).isEmpty();
+  }
+
+  /** All stay open until each has had the start of its reply, or has been closed by the node. */
+  private static void callAndReadOneByte(int connections, String call, String body) throws Exception {
+    URI url = URI.create(tally.url());
+    String request =
+        "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(call, tally.token(), body.length(), body);
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < connections; i++) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+        sockets.getLast().getOutputStream().write(request.getBytes(UTF_8));
+      }
+      for (Socket socket : sockets) {
+        socket.setSoTimeout(120_000);
+        try {
+          var _ = socket.getInputStream().read();
+        } catch (SocketException _) {
+          // The node may cut a caller off to make room.
+        }
+      }
+      assertThat(tally.get("/v1/me").status()).isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
         socket.close();
       }
     }

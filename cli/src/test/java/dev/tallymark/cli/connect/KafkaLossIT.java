@@ -116,6 +116,20 @@ class KafkaLossIT {
   }
 
   @Test
+  void neitherAProducerNorTheDepotsTokenCanEndAListedDepot() throws Exception {
+    site.topic("ending", 1);
+    site.topic("refused", 1);
+    site.producer.send(Site.mark("ending", 0, Long.MAX_VALUE)).get();
+    try (Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic ending=scan --closes marks --group ending --rejects refused")) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("ending") == 1);
+    }
+    assertThat(site.broker.read("refused")).hasSize(1);
+    site.cluster.node("d000-a").insist("POST", "/v1/close", "{\"through\": " + Long.MAX_VALUE + "}").is(403);
+  }
+
+  @Test
   void aListedDepotIsNotHandedToTheClock() throws Exception {
     site.cluster
         .node("d000-a")

@@ -60,6 +60,12 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
     return List.copyOf(fresh);
   }
 
+  /** Whether the person's limit leaves room for these guesses. */
+  public boolean hasRoomFor(String author, List<Long> guesses) {
+    DisclosureCap held = caps.get(DisclosureCap.ofGuesses(author));
+    return newGuesses(author, guesses).size() <= (held == null ? USUAL_GUESSES : held.left());
+  }
+
   static Transition charge(Fleet fleet, Change.ChargeGuesses charge) {
     SortedMap<String, DisclosureCap> caps = fleet.blinding().caps;
     String scope = DisclosureCap.ofGuesses(charge.author());

@@ -14,11 +14,20 @@ public record QuestionName(String node, long nonce, String account) {
   /** The account of all one-off questions. It is no program's name either. */
   public static final String ASK = "(ask)";
 
+  /** The source of a probe whose answers keep their tokens. Its caller discloses what it shows. */
+  public static final String UNDISCLOSED_PROBE = "// undisclosed";
+
   private static final String MARK = "?";
   private static final String AFTER_MARK = "@";
 
   public static boolean isQuestion(String program) {
     return program.startsWith(MARK);
+  }
+
+  public static boolean keepsTokens(Deployment program) {
+    return program.source().equals(UNDISCLOSED_PROBE)
+        && isQuestion(program.name())
+        && !account(program.name()).equals(ASK);
   }
 
   /** The questions that are under way. */

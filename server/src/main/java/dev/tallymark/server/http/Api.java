@@ -66,7 +66,8 @@ public final class Api {
         "/v1/health",
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
-    var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
+    var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
+    var calls = new DepotCalls(depot, genesis::schema, clock::fleetIsOnWallClock, supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
     routes.add(
@@ -84,7 +85,6 @@ public final class Api {
         gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
     routes.add(
         "GET", "/v1/disclosures", gate.forAdmin(new DisclosureCalls(depot, supervisor)::get));
-    var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
     routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));
     routes.add("PUT", CLOCK, gate.forAdmin(site.unlessWrittenOff(clock::put)));
     var sources = new SourceCalls(supervisor, bodies);
@@ -157,7 +157,7 @@ public final class Api {
     routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));
     routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
     routes.add(
-        "POST", SNAPSHOT, gate.forAdmin(new SnapshotCall<>(supervisor, Tally::health)::take));
+        "POST", SNAPSHOT, gate.forAdmin(new SnapshotCall<>(supervisor, Tally::readiness)::take));
     var blinding = new BlindingCalls(supervisor, bodies);
     routes.add("GET", "/v1/blinding", gate.forAnalysts(blinding::get));
     routes.add("PUT", "/v1/blinding/caps", gate.forAdmin(blinding::putCap));

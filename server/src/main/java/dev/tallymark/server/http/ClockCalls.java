@@ -49,11 +49,14 @@ record ClockCalls(
         supervisor.running().isEmpty()
             ? genesis.closeAllowanceMillis()
             : new Session<>(exchange, supervisor).ask(it -> knownAllowance(genesis, it.role()));
-    Fleet fleet = supervisor.catalog().fleet().orElse(genesis.fleet());
-    boolean wall = ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
     return SchemaJson.of(genesis, allowance)
         .put("depot", depot)
-        .put("fleet_clock", wall ? "wall" : "manual");
+        .put("fleet_clock", fleetIsOnWallClock() ? "wall" : "manual");
+  }
+
+  boolean fleetIsOnWallClock() {
+    Fleet fleet = supervisor.catalog().fleet().orElse(genesis.fleet());
+    return ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
   }
 
   /** Gives the schema with the clock of most depots, as far as this tally node knows. */

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import java.util.function.BooleanSupplier;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
@@ -41,6 +42,7 @@ final class DepotCalls {
   private final ReadTurns pageTurns = new ReadTurns();
   private final String depot;
   private final Supplier<Schema> schemas;
+  private final BooleanSupplier fleetIsOnWallClock;
   private final Supervisor<Depot> supervisor;
   private final Bodies bodies;
   private final Traffic traffic;
@@ -48,11 +50,13 @@ final class DepotCalls {
   DepotCalls(
       String depot,
       Supplier<Schema> schemas,
+      BooleanSupplier fleetIsOnWallClock,
       Supervisor<Depot> supervisor,
       Bodies bodies,
       Traffic traffic) {
     this.depot = depot;
     this.schemas = schemas;
+    this.fleetIsOnWallClock = fleetIsOnWallClock;
     this.supervisor = supervisor;
     this.bodies = bodies;
     this.traffic = traffic;
@@ -257,8 +261,8 @@ final class DepotCalls {
   }
 
   /**
-   * A scanner may not end its depot. The depot's own token may while the depot closes only when it
-   * is told to, since whoever holds that token then says when its input has ended.
+   * A scanner may not end its depot. The depot's own token may where both the depot and the fleet
+   * have a manual clock, since whoever holds it may then close through any time anyway.
    */
   private void closeForEver(Exchange exchange, Gate gate, List<Integer> streams) {
     var refusal =
@@ -267,8 +271,9 @@ final class DepotCalls {
             "A close for ever cannot be undone, and takes the admin's token. Nothing was done.");
     boolean isScanner = !exchange.bearer().equals(Bearer.forEver(depot, new Grant.Depot(depot)));
     exchange.remarks().put("through", Time.FOR_EVER);
-    gate.audit(exchange, isScanner);
-    if (isScanner) {
+    boolean forbidden = isScanner || fleetIsOnWallClock.getAsBoolean();
+    gate.audit(exchange, forbidden);
+    if (forbidden) {
       throw refusal;
     }
     new Session<>(exchange, supervisor)

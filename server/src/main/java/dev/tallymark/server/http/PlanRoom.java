@@ -1,5 +1,8 @@
 package dev.tallymark.server.http;
 
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
@@ -20,44 +23,107 @@ final class PlanRoom {
   private static final int PARTS_FOR_ONE_ASKER = 16;
   private static final int PARTS_FOR_QUESTIONS = 12;
 
-  private PlanRoom() {}
+  /** A plan that this node has accepted, and that the catalog may not have yet. */
+  private record Pending(String author, long bytes) {}
 
-  /** Refuses an analyst's call unless there is room for one more plan. */
-  static void require(Session<Tally> session, StoredPlan plan) {
-    if (session.exchange().bearer().isAdmin()) {
+  private final long heapBytes;
+
+  /** By the call that brings it. */
+  private final Map<Object, Pending> pending = new HashMap<>();
+
+  /** For either programs or questions, on the node's first thread. */
+  PlanRoom(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  /** Refuses an analyst's call unless there is room for one more plan, which it then holds. */
+  void require(Session<Tally> session, StoredPlan plan) {
+    Exchange exchange = session.exchange();
+    if (exchange.bearer().isAdmin()) {
       return;
     }
     Fleet fleet = session.ask(machines -> machines.catalog().current());
-    if (!fits(fleet, session.exchange().bearer().name(), plan, Runtime.getRuntime().maxMemory())) {
+    if (!fits(fleet, exchange.bearer().name(), plan, heapBytes)) {
       throw new Problem(
           409,
           "There is no room for this program's plan on the tally nodes' heap. Delete some programs first.");
     }
+    if (!holdForProgram(exchange, fleet, exchange.bearer().name(), plan)) {
+      throw new Problem(429, "The deploys under way leave no room for this one's plan. Try again shortly.");
+    }
+    exchange.whenFinished(() -> release(exchange));
+  }
+
+  boolean holdForProgram(Object call, Fleet fleet, String author, StoredPlan plan) {
+    return hold(call, fleet, author, plan, roomAsProgram(fleet, author, heapBytes));
+  }
+
+  boolean holdForQuestion(Object call, Fleet fleet, String author, StoredPlan plan) {
+    return fitsAsQuestion(fleet, author, plan, heapBytes)
+        && hold(call, fleet, author, plan, roomAsQuestion(fleet, author, heapBytes));
+  }
+
+  void release(Object call) {
+    pending.remove(call);
+  }
+
+  /**
+   * The other tally nodes accept plans meanwhile, so each may promise only its part of the room
+   * that is left. One plan may have more.
+   */
+  private boolean hold(Object call, Fleet fleet, String author, StoredPlan plan, Room left) {
+    release(call);
+    long own = plan.unpackedBytes();
+    long all = own;
+    for (Pending other : pending.values()) {
+      all += other.bytes;
+      own += other.author.equals(author) ? other.bytes : 0;
+    }
+    int nodes = fleet.tallies().size();
+    if (!pending.isEmpty()
+        && (all * nodes > left.all || (own > plan.unpackedBytes() && own * nodes > left.own))) {
+      return false;
+    }
+    pending.put(call, new Pending(author, plan.unpackedBytes()));
+    return true;
   }
 
   /** Questions have room of their own, so that deployed programs never keep one out. */
   static boolean fitsAsQuestion(Fleet fleet, String author, StoredPlan plan, long heapBytes) {
-    long own = 0;
-    long all = 0;
-    for (Deployment question : QuestionName.among(fleet)) {
-      long bytes = question.options().plan().map(StoredPlan::unpackedBytes).orElse(0);
-      all += bytes;
-      own += question.author().equals(author) ? bytes : 0;
-    }
-    return all == 0
-        || (HEAP_BYTES_A_BYTE * (own + plan.unpackedBytes()) <= heapBytes / PARTS_FOR_ONE_ASKER
-            && HEAP_BYTES_A_BYTE * (all + plan.unpackedBytes()) <= heapBytes / PARTS_FOR_QUESTIONS);
+    return QuestionName.among(fleet).isEmpty() || roomAsQuestion(fleet, author, heapBytes).takes(plan);
   }
 
   static boolean fits(Fleet fleet, String author, StoredPlan plan, long heapBytes) {
-    long own = plan.unpackedBytes();
-    long all = own;
-    for (Deployment run : fleet.runs().toList()) {
-      long bytes = run.options().plan().map(StoredPlan::unpackedBytes).orElse(0);
-      all += bytes;
-      own += run.author().equals(author) ? bytes : 0;
+    return roomAsProgram(fleet, author, heapBytes).takes(plan);
+  }
+
+  private static Room roomAsQuestion(Fleet fleet, String author, long heapBytes) {
+    return Room.of(heapBytes, PARTS_FOR_ONE_ASKER, PARTS_FOR_QUESTIONS).less(QuestionName.among(fleet), author);
+  }
+
+  private static Room roomAsProgram(Fleet fleet, String author, long heapBytes) {
+    return Room.of(heapBytes, PARTS_FOR_ONE_AUTHOR, PARTS_FOR_ALL).less(fleet.runs().toList(), author);
+  }
+
+  /** In bytes of encoded plans, for one author and for all. */
+  private record Room(long own, long all) {
+    static Room of(long heapBytes, int partsForOne, int partsForAll) {
+      return new Room(heapBytes / partsForOne / HEAP_BYTES_A_BYTE, heapBytes / partsForAll / HEAP_BYTES_A_BYTE);
     }
-    return HEAP_BYTES_A_BYTE * own <= heapBytes / PARTS_FOR_ONE_AUTHOR
-        && HEAP_BYTES_A_BYTE * all <= heapBytes / PARTS_FOR_ALL;
+
+    Room less(Collection<Deployment> runs, String author) {
+      long ownLeft = own;
+      long allLeft = all;
+      for (Deployment run : runs) {
+        long bytes = run.options().plan().map(StoredPlan::unpackedBytes).orElse(0);
+        allLeft -= bytes;
+        ownLeft -= run.author().equals(author) ? bytes : 0;
+      }
+      return new Room(ownLeft, allLeft);
+    }
+
+    boolean takes(StoredPlan plan) {
+      return plan.unpackedBytes() <= Math.min(own, all);
+    }
   }
 }

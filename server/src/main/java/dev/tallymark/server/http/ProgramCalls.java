@@ -46,6 +46,7 @@ final class ProgramCalls {
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
   private final Examiner examiner;
+  private final PlanRoom planRoom = new PlanRoom(Runtime.getRuntime().maxMemory());
 
   ProgramCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies, Examiner examiner) {
     this.genesis = genesis;
@@ -56,7 +57,7 @@ final class ProgramCalls {
 
   static Session<Tally> serving(Exchange exchange, Supervisor<Tally> supervisor) {
     var session = new Session<>(exchange, supervisor);
-    session.requireServing(Tally::health);
+    session.requireServing(Tally::readiness);
     return session;
   }
 
@@ -179,7 +180,7 @@ final class ProgramCalls {
                   EstimateJson.requireFit(accepted, fleet);
                 }
                 if (known.isEmpty()) {
-                  PlanRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
+                  planRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
                 }
                 GuessGate.pass(
                     managing(exchange, supervisor),
@@ -480,6 +481,10 @@ final class ProgramCalls {
                     case Examiner.Refused refused -> otherwise.accept(refused);
                   }
                 }));
+  }
+
+  PlanRoom planRoom() {
+    return planRoom;
   }
 
   /** It judges by the newest schema. */

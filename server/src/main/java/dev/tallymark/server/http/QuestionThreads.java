@@ -1,5 +1,9 @@
 package dev.tallymark.server.http;
 
+import static java.util.Objects.requireNonNull;
+import java.util.List;
+import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
@@ -40,6 +44,8 @@ final class QuestionThreads {
   private final Genesis genesis;
   private final QuestionCompiler compiler;
   private final Map<String, Integer> openByAuthor = new HashMap<>();
+  private final PlanRoom planRoom = new PlanRoom(Runtime.getRuntime().maxMemory());
+  private final Map<Steps, Question> proposed = new HashMap<>();
   private int open;
 
   QuestionThreads(Genesis genesis) {
@@ -67,6 +73,7 @@ final class QuestionThreads {
           open--;
           openByAuthor.computeIfPresent(author, (_, count) -> count == 1 ? null : count - 1);
           caller.gone = true;
+          caller.releasePlan();
           thread.interrupt();
         });
   }
@@ -133,11 +140,30 @@ final class QuestionThreads {
                       call.make(
                           new Node(machines.role(), machines.catalog(), session::whenFinished),
                           result -> {
+                            if (result instanceof Question opened && !gone) {
+ proposed.put(this, opened);
+ }
                             if (!(result instanceof Question.Batch batch) || holds(batch)) {
                               reply.accept(result);
                             }
                           }),
                   done));
+    }
+
+    private boolean holdPlan(Fleet fleet, StoredPlan plan) {
+      // Once the catalog has a question, its plan is counted there.
+      for (var one : List.copyOf(proposed.keySet())) {
+        if (requireNonNull(proposed.get(one)).program().isPresent()) {
+          one.releasePlan();
+        }
+      }
+      releasePlan();
+      return !gone && planRoom.holdForQuestion(this, fleet, author(), plan);
+    }
+
+    private void releasePlan() {
+      proposed.remove(this);
+      planRoom.release(this);
     }
 
     /**
@@ -204,8 +230,9 @@ final class QuestionThreads {
       FleetProfile fleet =
           await((node, done) -> done.accept(node.tally().profile(Lane.BACKGROUND)));
       Accepted accepted = compiler.accept(client, source, fleet, planner);
-      if (!PlanRoom.fitsAsQuestion(
-          fleet(), author(), accepted.compiled().plan(), Runtime.getRuntime().maxMemory())) {
+      StoredPlan plan = accepted.compiled().plan();
+      if (!this.<Boolean>onLoop(
+          done -> done.accept(holdPlan(session.ask(machines -> machines.catalog().current()), plan)))) {
         throw new QuestionFailed(
             QuestionFailed.Kind.UNAVAILABLE,
             "The plans of the questions under way leave no room for this one's. Ask again later.");

@@ -165,7 +165,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   exchange.bearer().name(),
                   System.currentTimeMillis());
           if (!same) {
-            PlanRoom.require(session, accepted.compiled().plan());
+            programs.planRoom().require(session, accepted.compiled().plan());
           }
           GuessGate.pass(
               session,

@@ -1,7 +1,6 @@
 package dev.tallymark.server.wire;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -22,6 +21,8 @@ final class ConnectionBudget<C> {
   /** An honest request's headers are mostly far smaller. */
   private static final int HEAVY_BYTES = 8 << 10;
 
+  private static final int FEW = 32;
+
   private static final class Entry {
     final String owner;
     long heldBytes;
@@ -33,7 +34,7 @@ final class ConnectionBudget<C> {
 
   private final long limit;
   private final int keptPerOwner;
-  private final Map<C, Entry> entries = new HashMap<>();
+  private final Map<C, Entry> entries = new LinkedHashMap<>();
   private final Map<String, LinkedHashSet<C>> byOwner = new LinkedHashMap<>();
   private final LinkedHashSet<C> heavy = new LinkedHashSet<>();
   private long used;
@@ -104,6 +105,14 @@ final class ConnectionBudget<C> {
     return byOwner.values().stream()
         .max(Comparator.comparingInt(LinkedHashSet::size))
         .filter(own -> own.size() > keptPerOwner)
-        .map(LinkedHashSet::getFirst);
+        .map(own -> isOneOfMany(own) ? entries.keySet().iterator().next() : own.getFirst());
+  }
+
+  /**
+   * Strangers who hold a connection or two from each of many addresses must not make a scanner that
+   * opens a few at once the largest owner. Where no owner stands out, the oldest connection goes.
+   */
+  private boolean isOneOfMany(LinkedHashSet<C> own) {
+    return keptPerOwner == 0 && own.size() <= FEW && 4 * own.size() < entries.size();
   }
 }

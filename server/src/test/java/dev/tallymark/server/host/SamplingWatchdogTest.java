@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.server.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +58,22 @@ class SamplingWatchdogTest {
     assertThat(start().verdict(GUILTY).orElseThrow()).contains("MiB");
     assertThat(start().verdict(INNOCENT)).isEmpty();
     over.complete(true);
+  }
+
+  /** Its first two looks at a step, 100 ms apart, only take the readings to compare with. */
+  @Test
+  @KnownBug("a fast step is blamed")
+  void soIsAStepThatTakesTheMemoryAtOnce() {
+    start()
+        .watch(
+            GUILTY,
+            0,
+            () -> {
+              garbage = new byte[24 << 20];
+              garbage = new byte[24 << 20];
+              return true;
+            });
+    assertThat(start().verdict(GUILTY)).as("a fast step is blamed").isPresent();
   }
 
   /** A node that is killed in the middle of a step has left nothing on its disk. */

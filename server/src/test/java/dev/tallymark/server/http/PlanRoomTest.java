@@ -41,6 +41,20 @@ class PlanRoomTest {
   }
 
   @Test
+  void plansThatAreNotInTheCatalogYetCountAgainstEachOther() {
+    var programs = new PlanRoom(3L * 8 * 3 * compiled.plan().unpackedBytes());
+    var questions = new PlanRoom(3L * 16 * 3 * compiled.plan().unpackedBytes());
+    for (int call = 0; call < 10; call++) {
+      assertThat(programs.holdForProgram(call, catalog.fleet(), "eve", compiled.plan())).isEqualTo(call < 3);
+      assertThat(questions.holdForQuestion(call, catalog.fleet(), "eve", compiled.plan())).isEqualTo(call < 3);
+    }
+    assertThat(programs.holdForProgram(10, catalog.fleet(), "ann", compiled.plan())).isTrue();
+
+    programs.release(0);
+    assertThat(programs.holdForProgram(11, catalog.fleet(), "eve", compiled.plan())).isTrue();
+  }
+
+  @Test
   void questionsHaveRoomOfTheirOwn() {
     long heap = 3L * 16 * 3 * compiled.plan().unpackedBytes();
     for (int i = 0; i < 10; i++) {

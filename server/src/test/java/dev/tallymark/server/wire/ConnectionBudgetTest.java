@@ -1,5 +1,6 @@
 package dev.tallymark.server.wire;
 
+import dev.tallymark.server.KnownBug;
 import static dev.tallymark.server.wire.ConnectionBudget.CONNECTION_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +18,30 @@ class ConnectionBudgetTest {
     budget.add(3, "flood");
     assertThat(budget.evict()).contains(2);
     assertThat(budget.evict()).isEmpty();
+  }
+
+  @Test
+  void idleStrangersFromManyAddressesGoBeforeAScannersNewConnections() {
+    var budget = new ConnectionBudget<Integer>(250 * CONNECTION_BYTES, 0);
+    for (int i = 0; i < 250; i++) {
+      budget.add(i, "address " + i);
+    }
+    for (int i = 0; i < 16; i++) {
+      budget.add(1_000 + i, "scanner");
+      assertThat(budget.evict()).contains(i);
+    }
+  }
+
+  /** Until it has shown its token, nothing tells a scanner's connection from the others. */
+  @Test
+  @KnownBug("outlasts a flood from its own address")
+  void aScannersNewConnectionOutlastsAFloodFromItsOwnAddress() {
+    var budget = new ConnectionBudget<Integer>(250 * CONNECTION_BYTES, 0);
+    for (int i = 0; i < 500; i++) {
+      budget.add(i, "router");
+      var _ = budget.evict();
+    }
+    assertThat(budget.holds(0)).as("a new connection outlasts a flood from its own address").isTrue();
   }
 
   @Test

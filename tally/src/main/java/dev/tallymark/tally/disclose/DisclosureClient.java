@@ -101,6 +101,11 @@ final class DisclosureClient {
     return id;
   }
 
+  /** The nodes that have been asked in vain, if the request is overdue. */
+  Set<String> overdueAt(long id) {
+    return open.get(id) instanceof Open one && one.tries > 1 ? one.everAsked : Set.of();
+  }
+
   void cancel(long id) {
     open.remove(id);
   }

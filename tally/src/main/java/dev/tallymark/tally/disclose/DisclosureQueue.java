@@ -1,5 +1,7 @@
 package dev.tallymark.tally.disclose;
 
+import java.util.Set;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
@@ -133,6 +135,21 @@ public final class DisclosureQueue {
         (program, queue) ->
             limits.put(program, queue.batches().mapToLong(it -> it.progress).min().orElseThrow()));
     return limits;
+  }
+
+  /** The depots that the program's oldest answers here have long been waiting for. */
+  public List<Tally.Waiting> waiting(long program, Fleet fleet) {
+    if (!(queues.get(program) instanceof ProgramQueue queue) || queue.asked.isEmpty()) {
+      return List.of();
+    }
+    AnswerBatch oldest = queue.asked.getFirst();
+    Set<String> nodes = client.overdueAt(oldest.request);
+    long held = Math.min(oldest.progress, Time.FOR_EVER - 1);
+    long stamp = oldest.answers.getFirst().tuple().stamp();
+    return fleet.sites().values().stream()
+        .filter(site -> site.nodes().stream().anyMatch(nodes::contains))
+        .map(site -> new Tally.Waiting(site.depot(), Tally.Waiting.DISCLOSURE, held, Math.max(held + 1, stamp)))
+        .toList();
   }
 
   public Stream<Item.Derived> answers() {

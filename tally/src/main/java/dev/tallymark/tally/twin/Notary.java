@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.fleet.QuestionName;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Tuple;
@@ -215,7 +216,7 @@ final class Notary {
     if (!need.parts().isEmpty() && !frontier.cuts().of(answer.program()).covers(need)) {
       return false;
     }
-    if (DisclosureQueue.hasTokens(answer)) {
+    if (DisclosureQueue.hasTokens(answer) && !keepsTokens(answer.program())) {
       evaluations
           .get(answer.program())
           .ifPresentOrElse(
@@ -226,6 +227,10 @@ final class Notary {
     need.parts().forEach(this::show);
     answers.add(labeled(answer));
     return true;
+  }
+
+  private boolean keepsTokens(long program) {
+    return evaluations.get(program).map(Evaluation::program).filter(QuestionName::keepsTokens).isPresent();
   }
 
   private Item.Derived labeled(Item.Derived answer) {

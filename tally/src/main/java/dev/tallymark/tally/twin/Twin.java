@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import java.util.stream.Stream;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
@@ -315,7 +316,9 @@ public final class Twin {
 
   /** Who holds the program back. Empty if it cannot say just now. */
   public Optional<List<Tally.Waiting>> waiting(long program) {
-    return waitingReplies.of(program);
+    return waitingReplies
+        .of(program)
+        .map(closes -> Stream.concat(closes.stream(), undisclosed.waiting(program, fleet).stream()).toList());
   }
 
   /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */

@@ -75,11 +75,15 @@ final class AwaitedCloses {
         computed.put(leaf, new Lookup(probe, phase, List.of(Literals.equal(value, leaf)), value));
       }
     }
+    if (wait.owners() instanceof Wait.One(Variable depot)) {
+      probe.noteDepot(depot);
+    }
     if (wait.owners() instanceof Wait.Group(Variable depot, List<Literal> body)) {
       Substitution apart = subject.renaming(phase.key());
       var member = new Variable("depot#awaited", depot.type());
       List<Literal> members =
           Subject.join(apart.body(body), List.of(Literals.equal(member, apart.apply(depot))));
+      probe.noteDepot(member);
       group = Optional.of(new Lookup(probe, phase, members, member));
     } else {
       group = Optional.empty();

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.why;
 
+import java.util.function.UnaryOperator;
+import java.util.LinkedHashMap;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
@@ -37,7 +39,13 @@ final class Candidates {
       Map<Variable, Term> key,
       List<Literal.Negation> witnessed,
       boolean failed,
-      Set<AwaitedCloses.Close> awaits) {}
+      Set<AwaitedCloses.Close> awaits) {
+    Fate withValues(UnaryOperator<Term> valueOf) {
+      var values = new LinkedHashMap<>(key);
+      values.replaceAll((_, value) -> valueOf.apply(value));
+      return new Fate(rule, phase, values, witnessed, failed, awaits);
+    }
+  }
 
   private final Rule rule;
   private final List<PhaseRows> phases = new ArrayList<>();

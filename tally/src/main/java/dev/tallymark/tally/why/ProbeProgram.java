@@ -40,6 +40,8 @@ final class ProbeProgram {
   private final Map<String, Relation> relations;
   private final List<Rule> rules = new ArrayList<>();
   private final List<String> outputs = new ArrayList<>();
+  private final Map<String, List<Variable>> variablesOf = new LinkedHashMap<>();
+  private final Set<Variable> namingDepots = new HashSet<>();
   private final Map<Selection, String> copies = new HashMap<>();
   private final Deque<Selection> unwritten = new ArrayDeque<>();
 
@@ -56,8 +58,32 @@ final class ProbeProgram {
         it -> declared.add(new Column("c" + declared.size(), it.type(), Column.Role.PLAIN)));
     relations.put(name, new Relation(name, declared, new Relation.Derived(), Span.NOWHERE));
     outputs.add(name);
+    variablesOf.put(name, List.copyOf(columns));
     add(new Literal.Atom(name, List.copyOf(columns), Span.NOWHERE), body, Span.NOWHERE);
     return name;
+  }
+
+  /** Its values will be looked up in the roster. */
+  void noteDepot(Variable variable) {
+    namingDepots.add(variable);
+  }
+
+  /**
+   * Whether the rows can be matched with each other as they are. They cannot if one variable has
+   * both tokens and open values, such as a rule's constant.
+   */
+  boolean areComparable(ProbeRows rows) {
+    var hidden = new HashSet<Variable>();
+    var open = new HashSet<>(namingDepots);
+    variablesOf.forEach(
+        (output, columns) -> {
+          for (List<Term> row : rows.of(output)) {
+            for (int i = 0; i < row.size(); i++) {
+              (HiddenValues.isHidden(row.get(i)) ? hidden : open).add(columns.get(i));
+            }
+          }
+        });
+    return Collections.disjoint(hidden, open);
   }
 
   Program build() {

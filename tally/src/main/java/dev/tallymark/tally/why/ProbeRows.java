@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import java.util.function.UnaryOperator;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -50,6 +51,10 @@ final class ProbeRows {
 
   List<List<Term>> of(String output) {
     return byOutput.getOrDefault(output, List.of()).stream().sorted(ORDER).toList();
+  }
+
+  void replaceAll(UnaryOperator<List<List<Term>>> change) {
+    byOutput.replaceAll((_, rows) -> change.apply(rows));
   }
 
   static Map<Term.Variable, Term> binding(List<Term.Variable> columns, List<Term> row) {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.engine.token.Token;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
@@ -25,7 +27,7 @@ import java.util.function.Supplier;
  *
  * @param facts the {@code since} and the static tables that the program sees
  */
-record Probes(Caller caller, Deployment program, Source source, StartPoint facts) {
+record Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
   /** {@code logs} is empty if the probe was ended before it was complete. */
   record Outcome(ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered) {}
 
@@ -42,9 +44,13 @@ record Probes(Caller caller, Deployment program, Source source, StartPoint facts
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
     Caller.Accepted plan =
         caller.accept(source, layout -> QuestionPlan.of(probe, layout, facts, expiredThrough));
-    // A probe has no source. Nothing may take the program's own for it.
+    // A probe's source has no rules. Nothing may take the program's own for it.
+    // Once the program is removed, no depot discloses on its account but for the probe itself.
+    boolean isDeployed =
+        caller.fleet().programs().get(program.name()) instanceof Deployment now && now.origin() == program.origin();
+    String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
     RunningQuestion run =
-        RunningQuestion.start(caller, program.name(), "", plan, OptionalLong.empty());
+        RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
     var rows = new ProbeRows();
     Optional<DepotLogs> logs = Optional.empty();
     while (logs.isEmpty() && !enough.test(rows)) {
@@ -66,7 +72,7 @@ record Probes(Caller caller, Deployment program, Source source, StartPoint facts
       row.add(
           value instanceof Long bits
               ? new Term.Numeric(bits, answer.relation().columns().get(row.size()).type())
-              : new Term.Symbol((String) value));
+              : value instanceof Token token ? HiddenValues.termOf(token) : new Term.Symbol((String) value));
     }
     return row;
   }

@@ -89,7 +89,18 @@ final class ProofTree {
     return node;
   }
 
-  /** {@code bindings} has the rows of each of the task's searches. Says whether any would do. */
+  /** How many more nodes it may have. */
+  int room() {
+    return MAX_NODES - nodes;
+  }
+
+  /** Whether a row of one of the task's searches would not explain some row by itself. */
+  boolean isUsable(Task task, Search search, List<Term> row) {
+    var found = new Found(search.body(), ProbeRows.binding(search.columns(), row), task.above);
+    return search.rule().isEmpty() || !isCircular(search, found);
+  }
+
+  /** {@code bindings} has usable rows of each of the task's searches. Says whether it had any. */
   boolean complete(Task task, List<List<List<Term>>> bindings) {
     for (int i = 0; i < bindings.size(); i++) {
       Search search = task.searches.get(i);
@@ -97,15 +108,11 @@ final class ProofTree {
           bindings.get(i).stream()
               .map(row -> ProbeRows.binding(search.columns(), row))
               .map(values -> new Found(search.body(), values, task.above))
-              .filter(found -> search.rule().isEmpty() || !isCircular(search, found))
-              .limit(task.sample + 1)
+              .limit(task.sample)
               .toList();
       if (!usable.isEmpty()) {
         search.rule().ifPresent(rule -> task.node.withText(textOf(rule.span())));
-        usable.stream().limit(task.sample).forEach(found -> show(task.node, search, found));
-        if (task.sample > 1 && usable.size() > task.sample) {
-          task.node.markSampled();
-        }
+        usable.forEach(found -> show(task.node, search, found));
         return true;
       }
     }

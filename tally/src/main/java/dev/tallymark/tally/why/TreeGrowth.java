@@ -87,16 +87,44 @@ final class TreeGrowth {
         probes.run(
             round.program, expiredThrough, rows -> rows.size() > MAX_ROWS || hasAll(round, rows));
     outcome.logs().map(DepotLogs::silent).ifPresent(unreachable::addAll);
+    // Disclosing may fail, and then no task must have been taken.
+    var bindings = new ArrayList<List<List<List<Term>>>>();
+    int room = tree.room();
+    for (int i = 0; i < round.tasks.size(); i++) {
+      ProofTree.Task task = round.tasks.get(i);
+      List<List<List<Term>>> found = round.outputs.get(i).stream().map(outcome.rows()::of).toList();
+      bindings.add(toShow(task, found, Math.clamp(room, 1, task.sample())));
+      room -= bindings.getLast().stream().mapToInt(List::size).sum();
+    }
     probes.compute(
         () -> {
           for (int i = 0; i < round.tasks.size(); i++) {
-            take(
-                round.tasks.get(i),
-                round.outputs.get(i).stream().map(outcome.rows()::of).toList(),
-                outcome);
+            int found = round.outputs.get(i).stream().mapToInt(outcome.rows()::count).sum();
+            take(round.tasks.get(i), bindings.get(i), found, outcome);
           }
           return round;
         });
+  }
+
+  /** For each search, the bindings that the task will show, with their blinded values disclosed. */
+  private List<List<List<Term>>> toShow(ProofTree.Task task, List<List<List<Term>>> found, int most) {
+    var chosen = new ArrayList<List<List<Term>>>();
+    for (List<List<Term>> rows : found) {
+      Search search = task.searches().get(chosen.size());
+      boolean wanted = chosen.stream().allMatch(List::isEmpty);
+      var usable = new ArrayList<List<Term>>();
+      // Only its values tell whether a binding is circular, and then the next are tried.
+      for (int from = 0; wanted && usable.isEmpty() && from < rows.size(); ) {
+        int to = Math.min(rows.size(), from + Math.max(most, from));
+        probes.hidden().disclose(rows.subList(from, to)).stream()
+            .filter(row -> tree.isUsable(task, search, row))
+            .sorted(ProbeRows.ORDER)
+            .forEach(usable::add);
+        from = to;
+      }
+      chosen.add(usable);
+    }
+    return chosen;
   }
 
   private boolean hasAll(Round round, ProbeRows rows) {
@@ -115,15 +143,15 @@ final class TreeGrowth {
     return true;
   }
 
-  private void take(ProofTree.Task task, List<List<List<Term>>> bindings, Probes.Outcome outcome) {
+  private void take(ProofTree.Task task, List<List<List<Term>>> bindings, int found, Probes.Outcome outcome) {
     Reason node = task.node();
-    int found = bindings.stream().mapToInt(List::size).sum();
     if (withoutWaits.contains(task)) {
       // Of several candidates, it is not known which passed the negations.
       var _ = found == 1 && tree.complete(task, bindings);
       node.markIncomplete();
     } else if (tree.complete(task, bindings)) {
-      if (task.sample() > 1 && outcome.logs().isEmpty()) {
+      int shown = bindings.stream().mapToInt(List::size).sum();
+      if (task.sample() > 1 && (outcome.logs().isEmpty() || found > shown)) {
         node.markSampled();
       }
     } else if (outcome.logs().isEmpty() && found == 0) {

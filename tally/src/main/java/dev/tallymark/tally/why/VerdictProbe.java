@@ -31,6 +31,7 @@ final class VerdictProbe {
   private final String answers;
   private final List<Rule> alternatives = new ArrayList<>();
   private final List<Candidates> candidates = new ArrayList<>();
+  private final ProbeProgram probe;
   private final Program program;
 
   /** {@code row} has the values that are given, by column. */
@@ -40,7 +41,7 @@ final class VerdictProbe {
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
     var given = new ArrayList<Literal>();
     row.forEach((column, value) -> given.add(Literals.equal(columns.get(column), value)));
-    var probe = new ProbeProgram(subject);
+    probe = new ProbeProgram(subject);
     answers = probe.output(columns, Subject.join(List.of(asked), given));
     for (Rule rule : subject.rules(relation)) {
       for (List<Literal> body : unfolded(instance(rule, asked), Set.of(relation))) {
@@ -68,6 +69,10 @@ final class VerdictProbe {
 
   List<List<Term>> answers(ProbeRows rows) {
     return rows.of(answers);
+  }
+
+  boolean canJudgeByTokens(ProbeRows rows) {
+    return probe.areComparable(rows);
   }
 
   /** Call it once. */

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import java.util.stream.Stream;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -63,7 +64,7 @@ public final class Why {
     var source = new Source(deployment.name() + ".dl", version.source());
     var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
     covered = new StartPoint(Time.NEVER, deployment.requestedStart().since(), scope);
-    probes = new Probes(caller, deployment, source, covered);
+    probes = new Probes(caller, deployment, source, covered, new HiddenValues(caller, deployment));
     Schema schema = caller.genesis().atRevision(version.schemaRevision()).schema();
     Program written =
         caller
@@ -162,6 +163,9 @@ public final class Why {
         unreachable.addAll(logs.silent());
         answers = hasSeenAllFacts() ? List.of() : log.find(Long.MAX_VALUE, 1);
         if (answers.isEmpty()) {
+          if (!probe.canJudgeByTokens(outcome.rows())) {
+            outcome.rows().replaceAll(probes.hidden()::disclose);
+          }
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
           Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
           if (isRuledOut(absent) && ticks.leavesOutLaterTicks() && !namesATime(row)) {
@@ -223,11 +227,29 @@ public final class Why {
     covered = probes.facts();
     return grown(
         Verdict.DERIVED,
-        answers,
+        withShownAnswersDisclosed(answers),
         MAX_ANSWERS,
         row -> tree.answer(output.name(), row),
         List.of(),
         tree);
+  }
+
+  private List<List<Term>> withShownAnswersDisclosed(List<List<Term>> answers) {
+    List<List<Term>> first = answers.stream().limit(MAX_ANSWERS).toList();
+    List<List<Term>> shown = probes.hidden().disclose(first);
+    return Stream.concat(
+            shown.equals(first) ? shown.stream() : shown.stream().sorted(ProbeRows.ORDER),
+            answers.stream().skip(MAX_ANSWERS))
+        .toList();
+  }
+
+  private List<Candidates.Fate> withShownKeysDisclosed(List<Candidates.Fate> fates) {
+    List<Candidates.Fate> shown = fates.stream().limit(MAX_CANDIDATES).toList();
+    probes.hidden().fetch(shown.stream().flatMap(fate -> fate.key().values().stream()).toList());
+    return Stream.concat(
+            shown.stream().map(fate -> fate.withValues(probes.hidden()::valueOf)),
+            fates.stream().skip(MAX_CANDIDATES))
+        .toList();
   }
 
   private Explanation absent(
@@ -247,7 +269,7 @@ public final class Why {
               .sorted()
               .toList();
       return grown(
-          Verdict.WAITING, waiting, MAX_CANDIDATES, fate -> waiting(tree, fate), awaits, tree);
+          Verdict.WAITING, withShownKeysDisclosed(waiting), MAX_CANDIDATES, fate -> waiting(tree, fate), awaits, tree);
     }
     if (!open.isEmpty()) {
       throw new QuestionFailed(
@@ -262,7 +284,7 @@ public final class Why {
     List<String> awaits = probe.possibleOwners(List.copyOf(unreachable));
     if (!fates.isEmpty()) {
       Verdict verdict = awaits.isEmpty() ? Verdict.REFUTED : Verdict.WAITING;
-      return grown(verdict, fates, MAX_CANDIDATES, tree::candidate, awaits, tree);
+      return grown(verdict, withShownKeysDisclosed(fates), MAX_CANDIDATES, tree::candidate, awaits, tree);
     }
     Verdict verdict = awaits.isEmpty() ? Verdict.NO_CANDIDATE : Verdict.WAITING;
     return new Explanation(
