@@ -261,6 +261,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
 - [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
+- [M3: Smaller faults in security](m3-smaller-faults-in-security.md)
+- [K32: strangers could close a scanner's new connections](k32-strangers-closed-scanners-connections.md): fixed for idle strangers, and not for a flood.
+- [K33: `why` disclosed more than it showed](k33-why-disclosed-more-than-it-showed.md): its probes now keep their tokens.
+- [K34: depots ran a forged plan](k34-depots-ran-a-forged-plan.md): each now checks it by its own schema.
+- [K35: `waiting` named no depot while disclosure was stuck](k35-waiting-named-nobody-for-a-disclosure.md)
+- [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)

@@ -10,5 +10,12 @@
 
 **Cost.** A first start on a topic whose early records are gone needs the group's offsets to be set. An offset that an older build committed has no epoch until the next record.
 
-**Attempts to break it.** A topic that was deleted and made again while the source was down passed for a new one, since Kafka deletes the offsets with it. The source now keeps each topic's id in the topic `tallymark-sources`, and stops at another id until the offsets are reset (`KafkaLossIT`). That costs one small topic, and a source that Kafka does not allow to use it stops at its start. The first start of this build believes the topic that it finds. Still open, as a known bug in `KafkaLossIT`: a Kafka that loses that topic too looks like a new one. To tell needs a store outside Kafka, which the source does not have.
+**Attempts to break it.** A topic that was deleted and made again while the source was down passed for a new one, since Kafka deletes the offsets with it. The source now keeps each topic's id in the topic `tallymark-sources`, and stops at another id until the offsets are reset (`KafkaLossIT`). That costs one small topic, and a source that Kafka does not allow to use it stops at its start. The first start of this build believes the topic that it finds.
 A log was also cut back three times under one source that kept running, twice while it was paused and once to nothing, and it read every new record. Several brokers were not tried.
+
+**A Kafka that has lost everything** looked like a new one, since the ids were lost with it. The depot now keeps them too (`PUT /v1/sources`), in its log and through retention.
+The source stops if either copy names another topic, or if the depot knows of it and Kafka has neither id nor offsets. It also checks the ids just before each close, since a topic that is made again under it can outgrow the old one between two surveys.
+`KafkaLossIT` and `SourceTopicsTest` show these.
+
+That costs one call to Kafka for each close, and one to the depot each minute. A move to another Kafka needs the offsets to be reset. The ids are an entry of an old kind, so no stored format changed.
+A depot of an earlier build keeps no ids, and the source logs that. Its owner drops the forwarded call, so the source has to be able to reach that node itself, or wait for its upgrade.

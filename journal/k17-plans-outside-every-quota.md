@@ -10,7 +10,11 @@
 
 **Cost.** With 1 GiB of heap, one name has room for about 8,000 ordinary programs, and then gets 409.
 
-**Still open.** Deploys and questions that are under way together are not counted against each other. The watchdog still misses a fast step and a restore. No input that ends a node in those ways is known, so there is no test of them.
+Deploys and questions that came together were each judged by a catalog that had none of them yet. A node now counts the plans that it has accepted until the catalog has them, and promises only its part of the room that is left.
+Beyond that a deploy gets 429 and a question 503 (`PlanRoomTest`). Each node may still pass the limit by one plan.
+
+**Still open.** The watchdog misses a step that allocates too much within about 100 ms (`SamplingWatchdogTest`, as a known bug), and does not watch a restore. It is only the backstop behind the engine's own limits, and no input that passes those is known.
+To read the meters around every step would load the management classes on every small depot, and would still say nothing of a step that ends the node. No fix was built.
 
 ## Attempts to break it
 By reading, one analyst's 192 questions could hold plans of 2 MiB each. Questions now have a share of the heap of their own, and get 503 beyond it (`PlanRoomTest`).

@@ -8,7 +8,7 @@ A program that was stopped for its memory kept it until its next turn, while the
 **Fix.** `LongText` writes a reply in pieces on a virtual thread, as fast as its client reads. `ReplyMemory` counts what replies are made from. Pages and trials count names, and a tree of `why` has a bound in characters.
 An audit of facts is written in the same way. A stopped program is dropped at once, and unwritten answers are counted by their length.
 
-**Test.** `LongRepliesIT` and `ReplyMemoryTest`.
+**Test.** `LongRepliesIT` and `ReplyMemoryTest`. They show that no node ends, and that a list of versions is written in pieces. They do not time a freeze.
 
 **Cost.** Under load a page is shorter or gets 429, a subscriber of long answers may be cut off and has to resume, and a question may end with 429. A long reply is chunked. Its speed was not measured.
 

@@ -18,4 +18,4 @@ Now each tally node finds such programs when it loads plans (`CappedRules`), and
 The row of a `why` is charged as a guess, and rules that take a blinded value apart do not run as a capped caller's probe. `LateCapTest`, its mutant and `AbuseIT` show both.
 
 **Cost.** A cap, the fleet's too, suspends analysts' running programs that test a prefix. The catalog does not know who is an admin by OIDC, so their earlier programs are suspended as well.
-The constants of a program that was added before the cap are not charged; its source bounds them.
+The constants of a program that was added before the cap are charged when the cap is set, and one that has more than its author has guesses left is suspended (`LateCapTest`).

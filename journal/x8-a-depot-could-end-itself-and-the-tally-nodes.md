@@ -15,3 +15,10 @@ A thief can still spoil or suspend the programs that read their depot, and the t
 
 ## Attempts to break it
 With a depot's token, a close just short of for ever got 400, and one for ever and ahead got 403. The wall-clock scenario of the independent check, in which a depot leaves, still passes. `MandateTest` now covers the removed node.
+
+A depot that Kafka feeds has a manual clock in a fleet on the wall clock. Its founding token could still end it, and so could any producer, by one mark with the greatest time.
+The first now gets 403, and the second is refused like any mark that is far ahead (`KafkaLossIT`).
+
+## What stays open
+In a fleet whose clock is manual, the founding token can still close its depot for ever (`AbuseIT`, as a known bug). Refusing that would protect nothing. A manual clock means that the depot's clients say what time it is,
+so any of its tokens may close 1,000 years ahead, which ends the depot just as well, and the fleet has no clock by which to call that wrong. Whoever plays recorded traffic also ends its input in this way.

@@ -1,12 +1,12 @@
 package dev.tallymark.connect;
 
-import org.apache.kafka.common.errors.RecordBatchTooLargeException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /** A topic to write to, whose failures cannot go unnoticed. */
@@ -42,7 +42,10 @@ final class Outlet {
   }
 
   private void send(
-      Consumer<Exception> onFailure, byte @Nullable [] key, byte @Nullable [] value, String[] headers) {
+      Consumer<Exception> onFailure,
+      byte @Nullable [] key,
+      byte @Nullable [] value,
+      String[] headers) {
     var record = new ProducerRecord<byte[], byte[]>(topic, key, value);
     for (int i = 0; i < headers.length; i += 2) {
       record.headers().add(headers[i], headers[i + 1].getBytes(UTF_8));

@@ -1,9 +1,8 @@
 package dev.tallymark.connect;
 
-import java.util.stream.Stream;
-import java.util.Collection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -61,7 +61,11 @@ final class Partitions {
   private long committedAt = System.nanoTime();
 
   Partitions(
-      Admin admin, KafkaConsumer<byte[], byte[]> consumer, TopicIds earlier, DepotWitness witness, List<String> topics) {
+      Admin admin,
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicIds earlier,
+      DepotWitness witness,
+      List<String> topics) {
     this.witness = witness;
     this.earlier = earlier;
     this.admin = admin;

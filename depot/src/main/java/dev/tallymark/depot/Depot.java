@@ -1,10 +1,10 @@
 package dev.tallymark.depot;
 
-import java.util.Map;
 import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;

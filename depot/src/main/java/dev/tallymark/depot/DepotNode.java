@@ -1,6 +1,5 @@
 package dev.tallymark.depot;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.disclose.Account;
@@ -25,6 +24,7 @@ import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;

@@ -1,6 +1,5 @@
 package dev.tallymark.depot;
 
-import java.util.Map;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
@@ -15,6 +14,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -172,7 +172,7 @@ final class Owner {
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
       case Request.NoteSources(Map<String, String> news) ->
- lead.whenConfirmed(() -> noteSources(news, done));
+          lead.whenConfirmed(() -> noteSources(news, done));
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));

@@ -1,12 +1,12 @@
 package dev.tallymark.depot;
 
-import java.util.Map;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A client's call, in a form that can be forwarded. Carrying one out twice does no harm. */

@@ -1,9 +1,9 @@
 package dev.tallymark.depot;
 
-import java.util.Map;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What came of a {@link Request}, in a form that can be sent back. */

@@ -62,7 +62,8 @@ class ForgedPlanTest {
     String text = ".stream s(d: symbol owner, at: time clock%s)";
     Schema founding = schema(text.formatted(""));
     var known = new KnownSchema(founding);
-    known.learn(grown(SchemaChanges.NONE, founding, text.formatted(", pin: symbol private = \"\"")));
+    known.learn(
+        grown(SchemaChanges.NONE, founding, text.formatted(", pin: symbol private = \"\"")));
 
     String open = text.formatted(", pin: symbol = \"\"");
     var forger = new KnownSchema(founding);

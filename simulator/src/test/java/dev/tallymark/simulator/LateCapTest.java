@@ -1,7 +1,5 @@
 package dev.tallymark.simulator;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import dev.tallymark.node.fleet.Lane;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,7 +79,8 @@ class LateCapTest {
     scan();
     assertThat(guessesMade()).isEqualTo(3);
     assertThat(fleet.tally("t2").node().suspended(program("few"))).isEmpty();
-    assertThat(fleet.tally("t2").node().suspended(program("many")).orElseThrow()).contains("guesses");
+    assertThat(fleet.tally("t2").node().suspended(program("many")).orElseThrow())
+        .contains("guesses");
 
     cap(DisclosureCap.ofGuesses("eve"), OptionalLong.of(9));
     fleet.catalog.apply(new Change.ResumeProgram(program("many").id(), 1, Optional.empty()));
@@ -89,7 +90,9 @@ class LateCapTest {
   }
 
   private long guessesMade() {
-    return requireNonNull(fleet.catalog.fleet().blinding().caps().get(DisclosureCap.ofGuesses("eve"))).drawn();
+    return requireNonNull(
+            fleet.catalog.fleet().blinding().caps().get(DisclosureCap.ofGuesses("eve")))
+        .drawn();
   }
 
   private static String tries(int from, int to) {

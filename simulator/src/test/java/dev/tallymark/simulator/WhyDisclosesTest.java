@@ -20,10 +20,14 @@ class WhyDisclosesTest {
   void candidatesThatAreNotShownStayHidden() throws IOException {
     var fleet =
         new QuestionFleet(
-            1, LesserPromisesTest.schemaText(), Map.of("route_stop", List.of(), "region", List.of()), 1);
+            1,
+            LesserPromisesTest.schemaText(),
+            Map.of("route_stop", List.of(), "region", List.of()),
+            1);
     Deployment missing = fleet.deploy("missing", example("missing"), StartPoint.BEGINNING);
     for (int i = 0; i < 200; i++) {
-      fleet.play(new Fact("scan", "d000", HOUR, List.of("P" + i, "d000", HOUR, "r", "arrive", 0L, "")));
+      fleet.play(
+          new Fact("scan", "d000", HOUR, List.of("P" + i, "d000", HOUR, "r", "arrive", 0L, "")));
     }
     fleet.closeAll(3 * HOUR, "d000", "d001", "d002");
 
@@ -31,7 +35,10 @@ class WhyDisclosesTest {
     assertThat(why.verdict()).isEqualTo(Explanation.Verdict.WAITING);
     assertThat(why.facts())
         .hasSize(10)
-        .allMatch(fact -> fact.row().get("parcel") instanceof Term.Symbol(String parcel) && parcel.matches("P\\d+"));
+        .allMatch(
+            fact ->
+                fact.row().get("parcel") instanceof Term.Symbol(String parcel)
+                    && parcel.matches("P\\d+"));
     assertThat(LesserPromisesTest.disclosed(fleet.world)).isBetween(10L, 20L);
   }
 }

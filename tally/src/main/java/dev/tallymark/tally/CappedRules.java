@@ -1,14 +1,13 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.node.fleet.Blinding;
-import dev.tallymark.node.fleet.Change;
-import java.util.TreeMap;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Blinding;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
@@ -21,13 +20,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the analysts' runs that take blinded values apart, or guess at too many, under a cap. Such a
- * program is refused when it is added, but the cap may come later. One thread may use it.
+ * Finds the analysts' runs that take blinded values apart, or guess at too many, under a cap. Such
+ * a program is refused when it is added, but the cap may come later. One thread may use it.
  */
 final class CappedRules {
   private static final Logger LOG = LoggerFactory.getLogger(CappedRules.class);
@@ -67,7 +67,8 @@ final class CappedRules {
     var owed = new TreeMap<String, List<Long>>();
     for (Deployment program : fleet.programs().values()) {
       if (isBound(fleet, program, areAdmins)) {
-        boolean isOlder = capsOn(fleet, program).stream().allMatch(cap -> program.origin() < cap.id());
+        boolean isOlder =
+            capsOn(fleet, program).stream().allMatch(cap -> program.origin() < cap.id());
         for (Deployment run : program.runs().toList()) {
           Guesses made = guesses.computeIfAbsent(run.id(), _ -> guessesOf(run));
           if (made.takesApart().isPresent()) {
@@ -84,11 +85,13 @@ final class CappedRules {
   }
 
   /** Adds the new ones to what the author owes, unless their limit has no room for them. */
-  private static boolean owe(Blinding blinding, String author, List<Long> made, Map<String, List<Long>> owed) {
+  private static boolean owe(
+      Blinding blinding, String author, List<Long> made, Map<String, List<Long>> owed) {
     if (made.isEmpty() || blinding.newGuesses(author, made).isEmpty()) {
       return true;
     }
-    List<Long> all = Stream.concat(owed.getOrDefault(author, List.of()).stream(), made.stream()).toList();
+    List<Long> all =
+        Stream.concat(owed.getOrDefault(author, List.of()).stream(), made.stream()).toList();
     boolean fits = blinding.hasRoomFor(author, all);
     if (fits) {
       owed.put(author, blinding.newGuesses(author, all));

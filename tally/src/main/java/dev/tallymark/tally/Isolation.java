@@ -3,9 +3,9 @@ package dev.tallymark.tally;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
-import java.util.TreeMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Notices that new answers cannot reach this node. While programs run, every twin sends something

@@ -10,7 +10,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

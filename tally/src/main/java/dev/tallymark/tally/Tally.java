@@ -1,6 +1,5 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.estimate.FleetProfile;
@@ -11,6 +10,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -226,8 +226,11 @@ public interface Tally {
    */
   boolean isWhole();
 
-  /** Has the tokens in these rows disclosed, on the account of somebody who asks about a program. */
-  default void disclose(Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
+  /**
+   * Has the tokens in these rows disclosed, on the account of somebody who asks about a program.
+   */
+  default void disclose(
+      Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
     done.accept(new DisclosureResult.Unavailable());
   }
 

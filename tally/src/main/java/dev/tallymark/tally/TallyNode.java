@@ -1,7 +1,5 @@
 package dev.tallymark.tally;
 
-import java.util.HashSet;
-import dev.tallymark.tally.disclose.DisclosureResult;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -29,6 +27,7 @@ import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
@@ -43,6 +42,7 @@ import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -198,7 +198,8 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public void disclose(Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
+  public void disclose(
+      Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
     disclosures.discloseRows(program, asker, rows, done);
   }
 

@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.blind;
 
-import dev.tallymark.language.core.Schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Variables;
@@ -18,6 +17,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
@@ -62,7 +62,9 @@ public final class TokenCheck {
   public static List<Diagnostic> leaksAtDepots(Stage stage, Schema schema) {
     var check = new TokenCheck(schema);
     if (stage.tables().stream().anyMatch(table -> marks(table.relation()).length > 0)) {
-      stage.tables().forEach(table -> check.relations.put(table.relation().name(), table.relation()));
+      stage
+          .tables()
+          .forEach(table -> check.relations.put(table.relation().name(), table.relation()));
       check.atDepots(stage);
     }
     return List.copyOf(check.refusals);
@@ -186,7 +188,6 @@ public final class TokenCheck {
 
   /** The depots blind an arrangement's rows by the schema, whatever the plan says. */
   private boolean isMarkedAsArranged(Relation relation, ArrangementSpec spec) {
-    return spec.isAllowedBy(schema)
-        && Arrays.equals(marks(relation), spec.tokenIndexes(schema));
+    return spec.isAllowedBy(schema) && Arrays.equals(marks(relation), spec.tokenIndexes(schema));
   }
 }

@@ -29,7 +29,9 @@ public final class OutlineCheck {
             outline.remainder().map(Outline.Remainder::form).stream())
         .flatMap(form -> refusal(form, schema).stream())
         .findFirst()
-        .map(why -> "this depot refuses its plan, which no compiler has made for this schema: " + why);
+        .map(
+            why ->
+                "this depot refuses its plan, which no compiler has made for this schema: " + why);
   }
 
   private static Optional<String> refusal(Form form, Schema schema) {
@@ -56,8 +58,12 @@ public final class OutlineCheck {
         && stage.strata().stream()
             .flatMap(List::stream)
             .map(Steps::asRule)
-            .flatMap(rule -> Stream.concat(Stream.of(rule.head()), Literals.atoms(rule.body()).stream()))
-            .allMatch(atom -> relations.get(atom.relation()) instanceof Relation relation && fits(atom, relation.columns()));
+            .flatMap(
+                rule -> Stream.concat(Stream.of(rule.head()), Literals.atoms(rule.body()).stream()))
+            .allMatch(
+                atom ->
+                    relations.get(atom.relation()) instanceof Relation relation
+                        && fits(atom, relation.columns()));
   }
 
   private static boolean fits(Literal.Atom atom, List<Column> columns) {

@@ -1,12 +1,12 @@
 package dev.tallymark.cli.cluster;
 
-import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.server.Json;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
@@ -149,13 +149,17 @@ class LongRepliesIT {
     deploy("listed", rules + "a".repeat(100_000), 0);
     tally.insist("PUT", "/v1/programs/listed?replace=true", rules + "b".repeat(100_000)).is(200);
 
-    var reply = tally.http().send(tally.request("/v1/programs/listed/versions").build(), BodyHandlers.ofString());
+    var reply =
+        tally
+            .http()
+            .send(tally.request("/v1/programs/listed/versions").build(), BodyHandlers.ofString());
     assertThat(reply.body().length()).isGreaterThan(200_000);
     assertThat(reply.headers().firstValue("Content-Length")).isEmpty();
   }
 
   /** All stay open until each has had the start of its reply, or has been closed by the node. */
-  private static void callAndReadOneByte(int connections, String call, String body) throws Exception {
+  private static void callAndReadOneByte(int connections, String call, String body)
+      throws Exception {
     URI url = URI.create(tally.url());
     String request =
         "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"

@@ -1,11 +1,5 @@
 package dev.tallymark.cli.connect;
 
-import org.apache.kafka.clients.admin.NewTopic;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CountDownLatch;
-import java.util.TreeMap;
-import java.util.HashMap;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,9 +17,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -126,7 +126,10 @@ class KafkaLossIT {
       Site.eventually(source, "the commit", () -> site.broker.committed("ending") == 1);
     }
     assertThat(site.broker.read("refused")).hasSize(1);
-    site.cluster.node("d000-a").insist("POST", "/v1/close", "{\"through\": " + Long.MAX_VALUE + "}").is(403);
+    site.cluster
+        .node("d000-a")
+        .insist("POST", "/v1/close", "{\"through\": " + Long.MAX_VALUE + "}")
+        .is(403);
   }
 
   @Test
@@ -367,7 +370,8 @@ class KafkaLossIT {
     long forCallTo(String path) throws InterruptedException;
   }
 
-  private static HttpServer fakeNode(String clock, List<Long> closes, TimeOfDay now) throws IOException {
+  private static HttpServer fakeNode(String clock, List<Long> closes, TimeOfDay now)
+      throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(

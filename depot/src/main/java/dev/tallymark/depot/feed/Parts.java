@@ -1,7 +1,7 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.analyzer.share.OutlineCheck;
 import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.analyzer.share.OutlineCheck;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Kennel;
@@ -304,7 +304,8 @@ final class Parts {
     fuel.spend(deployment.outline().isPresent() ? WORK_A_START : WORK_A_COMPILATION);
     Outline outline =
         deployment.outline().orElseGet(() -> Planned.of(deployment, works.genesis()).outline());
-    if (OutlineCheck.refusal(outline, works.genesis().schema()).orElse(null) instanceof String why) {
+    if (OutlineCheck.refusal(outline, works.genesis().schema()).orElse(null)
+        instanceof String why) {
       suspended.put(deployment.id(), new Suspended(deployment.id(), why));
       lost.accept(deployment.id());
       return;

@@ -1,7 +1,7 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
 import java.util.List;

@@ -67,7 +67,14 @@ public final class Api {
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
     var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
-    var calls = new DepotCalls(depot, genesis::schema, clock::fleetIsOnWallClock, supervisor, bodies, routes.traffic());
+    var calls =
+        new DepotCalls(
+            depot,
+            genesis::schema,
+            clock::fleetIsOnWallClock,
+            supervisor,
+            bodies,
+            routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
     routes.add(

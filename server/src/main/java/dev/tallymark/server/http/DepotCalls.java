@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import java.util.function.BooleanSupplier;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
@@ -15,6 +14,7 @@ import dev.tallymark.server.host.Supervisor;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;

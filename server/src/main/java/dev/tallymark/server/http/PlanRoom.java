@@ -1,13 +1,13 @@
 package dev.tallymark.server.http;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.tally.Tally;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * A tally node keeps every plan on its heap, outside the programs' quota, and loads them all again
@@ -49,7 +49,8 @@ final class PlanRoom {
           "There is no room for this program's plan on the tally nodes' heap. Delete some programs first.");
     }
     if (!holdForProgram(exchange, fleet, exchange.bearer().name(), plan)) {
-      throw new Problem(429, "The deploys under way leave no room for this one's plan. Try again shortly.");
+      throw new Problem(
+          429, "The deploys under way leave no room for this one's plan. Try again shortly.");
     }
     exchange.whenFinished(() -> release(exchange));
   }
@@ -90,7 +91,8 @@ final class PlanRoom {
 
   /** Questions have room of their own, so that deployed programs never keep one out. */
   static boolean fitsAsQuestion(Fleet fleet, String author, StoredPlan plan, long heapBytes) {
-    return QuestionName.among(fleet).isEmpty() || roomAsQuestion(fleet, author, heapBytes).takes(plan);
+    return QuestionName.among(fleet).isEmpty()
+        || roomAsQuestion(fleet, author, heapBytes).takes(plan);
   }
 
   static boolean fits(Fleet fleet, String author, StoredPlan plan, long heapBytes) {
@@ -98,17 +100,20 @@ final class PlanRoom {
   }
 
   private static Room roomAsQuestion(Fleet fleet, String author, long heapBytes) {
-    return Room.of(heapBytes, PARTS_FOR_ONE_ASKER, PARTS_FOR_QUESTIONS).less(QuestionName.among(fleet), author);
+    return Room.of(heapBytes, PARTS_FOR_ONE_ASKER, PARTS_FOR_QUESTIONS)
+        .less(QuestionName.among(fleet), author);
   }
 
   private static Room roomAsProgram(Fleet fleet, String author, long heapBytes) {
-    return Room.of(heapBytes, PARTS_FOR_ONE_AUTHOR, PARTS_FOR_ALL).less(fleet.runs().toList(), author);
+    return Room.of(heapBytes, PARTS_FOR_ONE_AUTHOR, PARTS_FOR_ALL)
+        .less(fleet.runs().toList(), author);
   }
 
   /** In bytes of encoded plans, for one author and for all. */
   private record Room(long own, long all) {
     static Room of(long heapBytes, int partsForOne, int partsForAll) {
-      return new Room(heapBytes / partsForOne / HEAP_BYTES_A_BYTE, heapBytes / partsForAll / HEAP_BYTES_A_BYTE);
+      return new Room(
+          heapBytes / partsForOne / HEAP_BYTES_A_BYTE, heapBytes / partsForAll / HEAP_BYTES_A_BYTE);
     }
 
     Room less(Collection<Deployment> runs, String author) {

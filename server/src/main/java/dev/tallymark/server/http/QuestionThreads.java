@@ -1,18 +1,18 @@
 package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
-import java.util.List;
-import dev.tallymark.node.fleet.StoredPlan;
-import dev.tallymark.node.fleet.Fleet;
+
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.QuestionCompiler;
 import dev.tallymark.tally.Tally;
@@ -20,6 +20,7 @@ import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.Question;
 import dev.tallymark.tally.question.QuestionFailed;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -141,8 +142,8 @@ final class QuestionThreads {
                           new Node(machines.role(), machines.catalog(), session::whenFinished),
                           result -> {
                             if (result instanceof Question opened && !gone) {
- proposed.put(this, opened);
- }
+                              proposed.put(this, opened);
+                            }
                             if (!(result instanceof Question.Batch batch) || holds(batch)) {
                               reply.accept(result);
                             }
@@ -232,7 +233,8 @@ final class QuestionThreads {
       Accepted accepted = compiler.accept(client, source, fleet, planner);
       StoredPlan plan = accepted.compiled().plan();
       if (!this.<Boolean>onLoop(
-          done -> done.accept(holdPlan(session.ask(machines -> machines.catalog().current()), plan)))) {
+          done ->
+              done.accept(holdPlan(session.ask(machines -> machines.catalog().current()), plan)))) {
         throw new QuestionFailed(
             QuestionFailed.Kind.UNAVAILABLE,
             "The plans of the questions under way leave no room for this one's. Ask again later.");

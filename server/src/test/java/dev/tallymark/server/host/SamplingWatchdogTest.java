@@ -1,11 +1,11 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.server.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.server.KnownBug;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -45,8 +45,10 @@ class PlanRoomTest {
     var programs = new PlanRoom(3L * 8 * 3 * compiled.plan().unpackedBytes());
     var questions = new PlanRoom(3L * 16 * 3 * compiled.plan().unpackedBytes());
     for (int call = 0; call < 10; call++) {
-      assertThat(programs.holdForProgram(call, catalog.fleet(), "eve", compiled.plan())).isEqualTo(call < 3);
-      assertThat(questions.holdForQuestion(call, catalog.fleet(), "eve", compiled.plan())).isEqualTo(call < 3);
+      assertThat(programs.holdForProgram(call, catalog.fleet(), "eve", compiled.plan()))
+          .isEqualTo(call < 3);
+      assertThat(questions.holdForQuestion(call, catalog.fleet(), "eve", compiled.plan()))
+          .isEqualTo(call < 3);
     }
     assertThat(programs.holdForProgram(10, catalog.fleet(), "ann", compiled.plan())).isTrue();
 

@@ -1,9 +1,9 @@
 package dev.tallymark.server.wire;
 
-import dev.tallymark.server.KnownBug;
 import static dev.tallymark.server.wire.ConnectionBudget.CONNECTION_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.server.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {
@@ -41,7 +41,9 @@ class ConnectionBudgetTest {
       budget.add(i, "router");
       var _ = budget.evict();
     }
-    assertThat(budget.holds(0)).as("a new connection outlasts a flood from its own address").isTrue();
+    assertThat(budget.holds(0))
+        .as("a new connection outlasts a flood from its own address")
+        .isTrue();
   }
 
   @Test

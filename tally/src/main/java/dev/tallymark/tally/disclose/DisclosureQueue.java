@@ -1,7 +1,5 @@
 package dev.tallymark.tally.disclose;
 
-import java.util.Set;
-import dev.tallymark.tally.Tally;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
@@ -10,12 +8,14 @@ import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -148,7 +148,10 @@ public final class DisclosureQueue {
     long stamp = oldest.answers.getFirst().tuple().stamp();
     return fleet.sites().values().stream()
         .filter(site -> site.nodes().stream().anyMatch(nodes::contains))
-        .map(site -> new Tally.Waiting(site.depot(), Tally.Waiting.DISCLOSURE, held, Math.max(held + 1, stamp)))
+        .map(
+            site ->
+                new Tally.Waiting(
+                    site.depot(), Tally.Waiting.DISCLOSURE, held, Math.max(held + 1, stamp)))
         .toList();
   }
 

@@ -1,9 +1,9 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.node.fleet.QuestionName;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
@@ -230,7 +230,11 @@ final class Notary {
   }
 
   private boolean keepsTokens(long program) {
-    return evaluations.get(program).map(Evaluation::program).filter(QuestionName::keepsTokens).isPresent();
+    return evaluations
+        .get(program)
+        .map(Evaluation::program)
+        .filter(QuestionName::keepsTokens)
+        .isPresent();
   }
 
   private Item.Derived labeled(Item.Derived answer) {

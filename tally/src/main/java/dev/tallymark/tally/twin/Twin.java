@@ -1,6 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import java.util.stream.Stream;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
@@ -45,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -318,7 +318,10 @@ public final class Twin {
   public Optional<List<Tally.Waiting>> waiting(long program) {
     return waitingReplies
         .of(program)
-        .map(closes -> Stream.concat(closes.stream(), undisclosed.waiting(program, fleet).stream()).toList());
+        .map(
+            closes ->
+                Stream.concat(closes.stream(), undisclosed.waiting(program, fleet).stream())
+                    .toList());
   }
 
   /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */

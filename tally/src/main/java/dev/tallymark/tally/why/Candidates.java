@@ -1,7 +1,5 @@
 package dev.tallymark.tally.why;
 
-import java.util.function.UnaryOperator;
-import java.util.LinkedHashMap;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
@@ -13,11 +11,13 @@ import dev.tallymark.seal.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The candidates of one way to derive a row, and what has become of each.

@@ -48,7 +48,10 @@ final class HiddenValues {
 
   void fetch(Collection<Term> terms) {
     List<Term> wanted =
-        terms.stream().filter(term -> isHidden(term) && !disclosed.containsKey(term)).distinct().toList();
+        terms.stream()
+            .filter(term -> isHidden(term) && !disclosed.containsKey(term))
+            .distinct()
+            .toList();
     if (wanted.isEmpty()) {
       return;
     }
@@ -58,14 +61,17 @@ final class HiddenValues {
         (node, done) -> node.tally().disclose(program, asker, rows, done))) {
       case DisclosureResult.Disclosed(List<byte[]> values) -> {
         for (int i = 0; i < wanted.size(); i++) {
-          disclosed.put(wanted.get(i), new Term.Symbol((String) Values.decode(values.get(i)).getFirst()));
+          disclosed.put(
+              wanted.get(i), new Term.Symbol((String) Values.decode(values.get(i)).getFirst()));
         }
       }
       case DisclosureResult.Capped(String reason) ->
-          throw new QuestionFailed(QuestionFailed.Kind.REFUSED, "The question was stopped: " + reason);
+          throw new QuestionFailed(
+              QuestionFailed.Kind.REFUSED, "The question was stopped: " + reason);
       case DisclosureResult.Unavailable() ->
           throw new QuestionFailed(
-              QuestionFailed.Kind.UNAVAILABLE, "No depot has disclosed the values that it would show. Ask again.");
+              QuestionFailed.Kind.UNAVAILABLE,
+              "No depot has disclosed the values that it would show. Ask again.");
     }
   }
 

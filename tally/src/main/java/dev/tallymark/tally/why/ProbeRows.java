@@ -1,6 +1,5 @@
 package dev.tallymark.tally.why;
 
-import java.util.function.UnaryOperator;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** What a probe has given so far, by output. Each value is a constant term. */
 final class ProbeRows {

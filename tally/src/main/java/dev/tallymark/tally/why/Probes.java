@@ -1,15 +1,15 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.node.fleet.QuestionName;
-import dev.tallymark.engine.token.Token;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
@@ -27,7 +27,8 @@ import java.util.function.Supplier;
  *
  * @param facts the {@code since} and the static tables that the program sees
  */
-record Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
+record Probes(
+    Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
   /** {@code logs} is empty if the probe was ended before it was complete. */
   record Outcome(ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered) {}
 
@@ -47,7 +48,8 @@ record Probes(Caller caller, Deployment program, Source source, StartPoint facts
     // A probe's source has no rules. Nothing may take the program's own for it.
     // Once the program is removed, no depot discloses on its account but for the probe itself.
     boolean isDeployed =
-        caller.fleet().programs().get(program.name()) instanceof Deployment now && now.origin() == program.origin();
+        caller.fleet().programs().get(program.name()) instanceof Deployment now
+            && now.origin() == program.origin();
     String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
     RunningQuestion run =
         RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
@@ -72,7 +74,9 @@ record Probes(Caller caller, Deployment program, Source source, StartPoint facts
       row.add(
           value instanceof Long bits
               ? new Term.Numeric(bits, answer.relation().columns().get(row.size()).type())
-              : value instanceof Token token ? HiddenValues.termOf(token) : new Term.Symbol((String) value));
+              : value instanceof Token token
+                  ? HiddenValues.termOf(token)
+                  : new Term.Symbol((String) value));
     }
     return row;
   }

@@ -107,7 +107,8 @@ final class TreeGrowth {
   }
 
   /** For each search, the bindings that the task will show, with their blinded values disclosed. */
-  private List<List<List<Term>>> toShow(ProofTree.Task task, List<List<List<Term>>> found, int most) {
+  private List<List<List<Term>>> toShow(
+      ProofTree.Task task, List<List<List<Term>>> found, int most) {
     var chosen = new ArrayList<List<List<Term>>>();
     for (List<List<Term>> rows : found) {
       Search search = task.searches().get(chosen.size());
@@ -143,7 +144,8 @@ final class TreeGrowth {
     return true;
   }
 
-  private void take(ProofTree.Task task, List<List<List<Term>>> bindings, int found, Probes.Outcome outcome) {
+  private void take(
+      ProofTree.Task task, List<List<List<Term>>> bindings, int found, Probes.Outcome outcome) {
     Reason node = task.node();
     if (withoutWaits.contains(task)) {
       // Of several candidates, it is not known which passed the negations.

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.why;
 
-import java.util.stream.Stream;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -31,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Explains one row of a program's output. It is for one call, on the thread of its caller. */
 public final class Why {
@@ -269,7 +269,12 @@ public final class Why {
               .sorted()
               .toList();
       return grown(
-          Verdict.WAITING, withShownKeysDisclosed(waiting), MAX_CANDIDATES, fate -> waiting(tree, fate), awaits, tree);
+          Verdict.WAITING,
+          withShownKeysDisclosed(waiting),
+          MAX_CANDIDATES,
+          fate -> waiting(tree, fate),
+          awaits,
+          tree);
     }
     if (!open.isEmpty()) {
       throw new QuestionFailed(
@@ -284,7 +289,8 @@ public final class Why {
     List<String> awaits = probe.possibleOwners(List.copyOf(unreachable));
     if (!fates.isEmpty()) {
       Verdict verdict = awaits.isEmpty() ? Verdict.REFUTED : Verdict.WAITING;
-      return grown(verdict, withShownKeysDisclosed(fates), MAX_CANDIDATES, tree::candidate, awaits, tree);
+      return grown(
+          verdict, withShownKeysDisclosed(fates), MAX_CANDIDATES, tree::candidate, awaits, tree);
     }
     Verdict verdict = awaits.isEmpty() ? Verdict.NO_CANDIDATE : Verdict.WAITING;
     return new Explanation(

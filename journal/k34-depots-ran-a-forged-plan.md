@@ -1,0 +1,15 @@
+# K34: depots ran a forged plan
+
+**How it showed.** A plan that was compiled for a schema with nothing private was put in the catalog, and a private value came out as an answer.
+
+**Cause.** Only the tally nodes checked plans.
+
+**Fix.** Before a depot starts a program, `OutlineCheck` runs the compiler's last two checks on the depot's part of the plan, by the depot's own schema. It suspends a program that fails.
+A node also ignores news of the schema in which a column that it knows as private or blinded is no longer so.
+
+**Test.** `ForgedPlanTest` and its mutant, and `LesserPromisesTest`. `OutlineCheckTest` shows that random honest plans pass.
+
+**Cost.** A depot reads each plan once more when it starts it, which was not measured.
+
+**What stays.** Whoever controls the tally nodes can still guess at private values without limit, have tokens disclosed, and issue a depot's token, which reads its facts at a depot whose HTTP port they can reach.
+The last follows from keeping tokens in the catalog. Timing, old digests and state from before pseudonyms were not worked on.
