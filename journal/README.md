@@ -184,6 +184,7 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
@@ -194,6 +195,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
+- [Waits that were too short](waits-that-were-too-short.md)
+- [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
 - [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)
@@ -244,6 +247,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
 - [M2: lesser promises that are still broken](m2-lesser-broken-promises.md): none is fixed, and most have a test that is expected to fail.
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
+- [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
+- [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
 - [W7: a constant relation that recursed through a negation was derived late](w7-a-constant-cycle-was-derived-late.md): needs asked it for their depots while it was empty.
 - [X2: one wide row ended depots and twins](x2-one-wide-row-ended-nodes.md): a symbol is one word in an engine, and was written out in full for each column.
@@ -270,3 +275,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
+- [M3: the suspicions about a fleet's size and age](m3-node-size.md)

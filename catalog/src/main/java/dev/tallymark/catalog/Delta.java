@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,18 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     return from == WHOLE;
   }
 
+  /** Of the programs that it adds, changes or removes. */
+  List<String> programNames() {
+    return items.keySet().stream()
+        .filter(item -> item.charAt(0) == PROGRAM)
+        .map(item -> item.substring(1))
+        .toList();
+  }
+
+  static String programItem(String name) {
+    return PROGRAM + name;
+  }
+
   /** The same news with only the digest of each plan. */
   Delta forDepots() {
     return mapPrograms(Deployment::forDepots);
@@ -93,6 +106,13 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     return new Delta(from, to, changed);
   }
 
+  /** All the nodes that have been removed, if it removes any. */
+  Collection<String> removedNodes() {
+    return items.get(MEMBERSHIP) instanceof byte[] membership
+        ? Membership.read(new In(membership)).removed()
+        : List.of();
+  }
+
   Fleet over(Fleet base) {
     byte[] key = items.get(KEY);
     byte[] shards = items.get(SHARDS);
@@ -105,7 +125,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         patch(base.sites(), SITE, Forms::readSite),
         tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
-        patch(base.programs(), PROGRAM, Deployment::read),
+        patch(
+            base.programs(), PROGRAM, in -> SourceItems.complete(Deployment.read(in), items, base)),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),

@@ -13,7 +13,6 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.StaticTable;
-import dev.tallymark.seal.Out;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,23 +122,6 @@ class ManyTablesTest {
       assertThat(fleet.progressOf(node, program)).isEqualTo((DAYS + 1) * DAY);
       assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
     }
-  }
-
-  /** A depot with a small heap runs out of it on such a change. */
-  @Test
-  @KnownBug("the bytes of the program's item")
-  void aSmallReplacementDoesNotSendTheDepotsEveryEarlierSource() {
-    deploy("where", StartPoint.BEGINNING);
-    for (int day = 1; day <= 4; day++) {
-      replace(LOCATED + "// " + String.valueOf(day).repeat(100_000), day * DAY);
-    }
-    replace(LOCATED, 5 * DAY);
-    fleet.close(6 * DAY, "d000", "d001");
-    fleet.world.run(20_000);
-
-    var item = new Out();
-    now("where").forDepots().write(item);
-    assertThat(item.toBytes().length).as("the bytes of the program's item").isLessThan(100_000);
   }
 
   @Test
@@ -283,5 +266,27 @@ class ManyTablesTest {
 
   private Deployment now(String name) {
     return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  /** A depot with a small heap runs out of it on such a message. */
+  @Test
+  @KnownBug("the largest message")
+  void aDepotWithAnEmptyDiskIsSentALargeCatalogInPages() {
+    var fleet = ScriptedFleet.withRealCatalog(1, 3);
+    for (int i = 0; i < 12; i++) {
+      fleet.propose(
+          new Change.AddProgram(
+              "large" + i, ScriptedFleet.QUIET + "// " + "x".repeat(250_000), 0, true));
+    }
+    var largest = new AtomicInteger();
+    fleet
+        .world
+        .network()
+        .tap(message -> largest.accumulateAndGet(message.body().length, Math::max));
+    fleet.member("d000-b").crash();
+    fleet.member("d000-b").wipe();
+    fleet.member("d000-b").start();
+    fleet.world.run(10_000);
+    assertThat(largest.get()).as("the largest message").isLessThan(2 << 20);
   }
 }

@@ -40,7 +40,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
         change instanceof Change.ByCaller asked
             ? ProgramQuota.allows(asked.caller(), fleet, next.fleet)
             : ProgramQuota.allowsTheFleetItself(fleet, next.fleet);
-    return allowed ? changed(EndedVersions.makeRoom(next.fleet)) : unchanged(fleet, false);
+    return allowed && !ExtractIds.collide(fleet, next.fleet)
+        ? changed(EndedVersions.makeRoom(next.fleet))
+        : unchanged(fleet, false);
   }
 
   /** As older builds had it: versions that had ended counted against their author's quota. */
@@ -73,6 +75,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);
       case Change.ShrinkTables(List<StaticTable> smaller) -> OldTables.shrink(fleet, smaller);
       case Change.SkipVersions(long after) -> skipVersions(fleet, after);
+      case Change.NarrowGap(VersionGap gap) -> MembershipChanges.narrowGap(fleet, gap);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
