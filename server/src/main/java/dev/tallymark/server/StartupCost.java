@@ -15,6 +15,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.KnownStatics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,16 +39,15 @@ public final class StartupCost {
   private static final long FREE_STATIC_ROWS = 2_000_000;
 
   private final Schema schema;
-  private final Map<String, List<byte[]>> statics;
+  private final KnownStatics statics;
   private final Source source;
   private final CompileBudget budget;
 
   public StartupCost(Genesis genesis, Source source, CompileBudget budget) {
-    this(genesis.schema(), genesis.statics(), source, budget);
+    this(genesis.schema(), genesis.knownStatics(), source, budget);
   }
 
-  private StartupCost(
-      Schema schema, Map<String, List<byte[]>> statics, Source source, CompileBudget budget) {
+  private StartupCost(Schema schema, KnownStatics statics, Source source, CompileBudget budget) {
     this.schema = schema;
     this.statics = statics;
     this.source = source;
@@ -56,7 +56,8 @@ public final class StartupCost {
 
   /** Refuses what every fleet with the plan's schema would, whatever rows its tables have. */
   public static Result<Plan> checkWithoutTables(Source source, Plan plan, Outline outline) {
-    return new StartupCost(plan.schema(), Map.of(), source, new CompileBudget(STEPS, () -> {}))
+    return new StartupCost(
+            plan.schema(), new KnownStatics(Map.of()), source, new CompileBudget(STEPS, () -> {}))
         .check(plan, outline);
   }
 
@@ -79,7 +80,8 @@ public final class StartupCost {
   }
 
   private Result<Plan> check(Plan plan, List<Stage> stages) {
-    long allRows = statics.values().stream().mapToLong(List::size).sum();
+    long allRows =
+        schema.statics().stream().mapToLong(one -> statics.newest(one.name()).size()).sum();
     if (stages.stream().mapToLong(this::staticRowsRead).sum()
         > FREE_STATIC_ROWS + MAX_STATIC_PASSES * allRows) {
       return refused(
@@ -95,9 +97,7 @@ public final class StartupCost {
   }
 
   private long staticRowsRead(Stage stage) {
-    return atoms(stage).stream()
-        .mapToLong(atom -> statics.getOrDefault(atom.relation(), List.of()).size())
-        .sum();
+    return atoms(stage).stream().mapToLong(atom -> statics.newest(atom.relation()).size()).sum();
   }
 
   private void rehearse(Stage stage) {

@@ -110,7 +110,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
 
   void list(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-    ProgramCalls.find(
+    ProgramCalls.findCurrent(
         session,
         program -> {
           Revisions revisions = session.ask(machines -> machines.catalog().current().revisions());
@@ -197,7 +197,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         ProgramCalls::refuse);
   }
 
-  private static void propose(
+  private void propose(
       Session<Tally> session,
       NewSource request,
       ObjectNode analysis,
@@ -224,7 +224,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           }
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
           done.warnings().forEach(body.withArrayProperty("warnings")::add);
-          session.exchange().reply(200, body.put("start", StartJson.orNull(done.at())));
+          programs.replyWithPlans(
+              session.exchange(), 200, now, body.put("start", StartJson.orNull(done.at())));
         });
   }
 
