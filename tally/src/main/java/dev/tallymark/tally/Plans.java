@@ -11,7 +11,6 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
-import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
