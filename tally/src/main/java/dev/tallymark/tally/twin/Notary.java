@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
@@ -228,7 +229,7 @@ final class Notary {
     if (!need.parts().isEmpty() && !frontier.cuts().of(answer.program()).covers(need)) {
       return false;
     }
-    if (DisclosureQueue.hasTokens(answer)) {
+    if (DisclosureQueue.hasTokens(answer) && !keepsTokens(answer.program())) {
       if (undisclosed.isFullFor(answer.program())) {
         // The queue is on the heap, whereas held answers are weighed and can go to the disk.
         awaitingRoom.add(answer.program());
@@ -244,6 +245,14 @@ final class Notary {
     need.parts().forEach(this::show);
     answers.add(labeled(answer));
     return true;
+  }
+
+  private boolean keepsTokens(long program) {
+    return evaluations
+        .get(program)
+        .map(Evaluation::program)
+        .filter(QuestionName::keepsTokens)
+        .isPresent();
   }
 
   private Item.Derived labeled(Item.Derived answer) {

@@ -44,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -322,7 +323,12 @@ public final class Twin {
 
   /** Who holds the program back. Empty if it cannot say just now. */
   public Optional<List<Tally.Waiting>> waiting(long program) {
-    return waitingReplies.of(program);
+    return waitingReplies
+        .of(program)
+        .map(
+            closes ->
+                Stream.concat(closes.stream(), undisclosed.waiting(program, fleet).stream())
+                    .toList());
   }
 
   /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */
