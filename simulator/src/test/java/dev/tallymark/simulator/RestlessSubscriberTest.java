@@ -1,11 +1,11 @@
 package dev.tallymark.simulator;
-import java.util.ArrayList;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

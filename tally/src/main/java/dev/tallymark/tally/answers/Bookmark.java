@@ -1,5 +1,4 @@
 package dev.tallymark.tally.answers;
-import java.util.stream.Stream;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -7,6 +6,7 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * What a subscriber has: every answer stamped {@code through} or earlier, which any node can use,
@@ -81,6 +81,6 @@ record Bookmark(
         ahead,
         ahead.isEmpty() ? Time.NEVER : latest,
         in.hasMore() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
- in.hasMore() ? in.list(_ -> new Place(in.fixed(), in.natural(), in.natural())) : List.of());
+        in.hasMore() ? in.list(_ -> new Place(in.fixed(), in.natural(), in.natural())) : List.of());
   }
 }

@@ -211,7 +211,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             through,
             named,
             namedThrough,
-            OptionalLong.of(fleet), elsewhere)
+            OptionalLong.of(fleet),
+            elsewhere)
         .encode();
   }
 }

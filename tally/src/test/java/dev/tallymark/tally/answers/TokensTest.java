@@ -29,6 +29,7 @@ class TokensTest {
   void theCursorOfAnEarlierBuildIsStillRead() {
     String cursor = Token.of(new Out().natural(3).fixed(9).natural(5).natural(1).signed(100));
     assertThat(Bookmark.parse(cursor))
-        .hasValue(new Bookmark(3, 9, 5, 1, 100, List.of(), Time.NEVER, OptionalLong.empty(), List.of()));
+        .hasValue(
+            new Bookmark(3, 9, 5, 1, 100, List.of(), Time.NEVER, OptionalLong.empty(), List.of()));
   }
 }
