@@ -147,7 +147,7 @@ final class ProgramCalls {
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
           if (named(session).orElse(null) instanceof Deployment program
-              && !session.ask(machines -> machines.role().isKnownToBeRemoved(program))) {
+              && (fresh || !session.ask(machines -> machines.role().isKnownToBeRemoved(program)))) {
             then.accept(program);
           } else if (fresh) {
             throw noSuchProgram(session);
