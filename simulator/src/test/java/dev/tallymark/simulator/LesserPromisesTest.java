@@ -68,7 +68,6 @@ class LesserPromisesTest {
 
   /** K33. Two depots count each value. */
   @Test
-  @KnownBug("discloses only what it shows")
   void anExplanationDisclosesOnlyWhatItShows() throws IOException {
     Map<String, List<List<Object>>> statics =
         Map.of("route_stop", List.of(List.of("r", "d000")), "region", List.of());
@@ -93,7 +92,6 @@ class LesserPromisesTest {
 
   /** K34. The plan was made for a schema in which the signer is not private. */
   @Test
-  @KnownBug("refuses a forged plan")
   void aDepotRefusesAPlanThatSendsAPrivateColumn() throws IOException {
     String open = schemaText().replace(" blinded,", ",").replace("symbol private", "symbol");
     Schema forged = Language.schema(new Source("schema.dl", open)).orElseThrow();
@@ -112,7 +110,6 @@ class LesserPromisesTest {
 
   /** K35. */
   @Test
-  @KnownBug("names a depot while disclosure is stuck")
   void waitingNamesADepotWhileNoneDiscloses() {
     var fleet = ScriptedFleet.blinded(2, 2, 1);
     Deployment missing = fleet.deploy("missing", example("missing"));
@@ -151,7 +148,6 @@ class LesserPromisesTest {
 
   /** K38. */
   @Test
-  @KnownBug("says that it cannot serve")
   void aTallyNodeThatIsCutOffSaysThatItCannotServe() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment program = fleet.deploy("hit", hits("arrive"));
@@ -214,7 +210,7 @@ class LesserPromisesTest {
   }
 
   /** The sum of the sites' ledgers. */
-  private static long disclosed(World world) {
+  static long disclosed(World world) {
     var values = new AtomicLong();
     world.machines().stream()
         .filter(machine -> machine.name().endsWith("-a"))
@@ -237,7 +233,7 @@ class LesserPromisesTest {
     return IntStream.range(0, count).mapToObj("P%05d"::formatted).toList();
   }
 
-  private static String schemaText() throws IOException {
+  static String schemaText() throws IOException {
     return Files.readString(
         Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl"));
   }

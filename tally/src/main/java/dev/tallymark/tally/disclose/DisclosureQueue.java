@@ -8,12 +8,14 @@ import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -133,6 +135,24 @@ public final class DisclosureQueue {
         (program, queue) ->
             limits.put(program, queue.batches().mapToLong(it -> it.progress).min().orElseThrow()));
     return limits;
+  }
+
+  /** The depots that the program's oldest answers here have long been waiting for. */
+  public List<Tally.Waiting> waiting(long program, Fleet fleet) {
+    if (!(queues.get(program) instanceof ProgramQueue queue) || queue.asked.isEmpty()) {
+      return List.of();
+    }
+    AnswerBatch oldest = queue.asked.getFirst();
+    Set<String> nodes = client.overdueAt(oldest.request);
+    long held = Math.min(oldest.progress, Time.FOR_EVER - 1);
+    long stamp = oldest.answers.getFirst().tuple().stamp();
+    return fleet.sites().values().stream()
+        .filter(site -> site.nodes().stream().anyMatch(nodes::contains))
+        .map(
+            site ->
+                new Tally.Waiting(
+                    site.depot(), Tally.Waiting.DISCLOSURE, held, Math.max(held + 1, stamp)))
+        .toList();
   }
 
   public Stream<Item.Derived> answers() {
