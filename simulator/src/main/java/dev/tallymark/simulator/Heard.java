@@ -10,30 +10,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * What some depots had committed at one moment. The others count as having no facts and no closes.
+ * What the depots had committed at one moment, or a part of that. A lost site counts for nothing.
  *
  * @param closes by depot and stream
  */
 record Heard(List<Fact> facts, SortedMap<String, List<Long>> closes, long horizon) {
-  static Heard of(Cluster cluster, Predicate<DepotRecord> counts) {
+  /** {@code limits} says up to what time each depot's facts and closes count. */
+  static Heard of(Cluster cluster, ToLongFunction<DepotRecord> limits) {
     var facts = new ArrayList<Fact>();
     var closes = new TreeMap<String, List<Long>>();
     long horizon = Time.NEVER;
     for (DepotRecord depot : cluster.depots().values()) {
-      boolean heard = counts.test(depot);
+      long limit = depot.isLost() ? Time.NEVER : limits.applyAsLong(depot);
       closes.put(
           depot.name(),
           IntStream.range(0, Revisions.NEWEST.streams().size())
-              .mapToObj(stream -> heard ? depot.closed(stream) : Time.NEVER)
+              .mapToObj(stream -> Math.min(limit, depot.closed(stream)))
               .toList());
-      if (heard) {
-        facts.addAll(depot.facts());
-        horizon = Math.max(horizon, depot.horizon());
-      }
+      depot.facts().stream().filter(fact -> fact.clock() <= limit).forEach(facts::add);
+      horizon = Math.max(horizon, Math.min(limit, depot.horizon()));
     }
     return new Heard(facts, closes, horizon);
   }

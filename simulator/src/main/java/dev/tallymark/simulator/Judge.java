@@ -207,7 +207,7 @@ final class Judge {
     if (model == null) {
       model =
           cluster.hasLostSite()
-              ? models.dueFrom(Heard.of(cluster, depot -> !depot.isLost()))
+              ? models.dueFrom(Heard.of(cluster, _ -> Time.FOR_EVER))
               : models.owed();
     }
     return model;

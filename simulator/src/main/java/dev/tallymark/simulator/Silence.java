@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +29,7 @@ final class Silence {
   }
 
   /** How things stood when a depot was first asked to close ahead. */
-  private record Before(long version, long diskLosses, boolean copiesWereShort) {}
+  private record Before(long through, long version, long diskLosses, boolean copiesWereShort) {}
 
   private record Due(List<Integer> revision, Set<Judge.Row> rows) {}
 
@@ -65,7 +65,7 @@ final class Silence {
       tell.accept(depot.name() + " closes ahead through " + through);
       beforeHoliday =
           Optional.of(
-              new Before(
+              new Before(through, 
                   cluster.newestFleet().version(),
                   cluster.copies().losses(),
                   cluster.copies().areShort()));
@@ -118,9 +118,11 @@ final class Silence {
 
   /** What is due of the facts and closes as they are now, and has not come to a subscriber. */
   Demand demand() {
-    return new Demand(
-        Heard.of(cluster, one -> !one.isLost() && !one.equals(depot)),
-        Heard.of(cluster, Predicate.not(DepotRecord::isLost)));
+    return new Demand(heardThrough(Time.NEVER), heardThrough(beforeHoliday.map(Before::through).orElse(Time.NEVER)));
+  }
+
+  private Heard heardThrough(long time) {
+    return Heard.of(cluster, one -> one.equals(depot) ? time : Time.FOR_EVER);
   }
 
   void report(Map<String, Long> seen) {

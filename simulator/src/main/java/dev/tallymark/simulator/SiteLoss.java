@@ -28,6 +28,12 @@ final class SiteLoss {
   /** As long as the HTTP interface demands that no twin has heard the site. */
   private static final long SILENCE_MILLIS = 3_500;
 
+  /**
+   * A site outlives the first fact that its backup lacks by this long, so that a seal can tell of
+   * it. {@code LostSiteEdgesTest} has the known bug that shows otherwise.
+   */
+  private static final long SEALED_MILLIS = 2_500;
+
   private final Cluster cluster;
   private final World world;
   private final Dice dice;
@@ -96,12 +102,18 @@ final class SiteLoss {
       world.after(LOOK_MILLIS, () -> backUpAndLose(millis));
     } else {
       tell.accept(machine.name() + " is backed up");
-      world.after(millis, () -> loseAllBut(backup));
+      world.after(
+          millis,
+          () -> world.after(isWhole(backup) ? 0 : SEALED_MILLIS, () -> loseAllBut(backup)));
     }
   }
 
+  private boolean isWhole(FakeDisk.Copy backup) {
+    return depot.isAllOn(FakeDisk.viewOf(backup));
+  }
+
   private void loseAllBut(FakeDisk.Copy backup) {
-    boolean whole = depot.isAllOn(FakeDisk.viewOf(backup));
+    boolean whole = isWhole(backup);
     if (!losses.allowsRestore(whole)) {
       world.after(LOOK_MILLIS, () -> backUpAndLose(0));
       return;

@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
@@ -105,6 +106,15 @@ final class RestartRecovery {
   void follow(Fleet fleet) {
     if (lastDoubtfulOrigin != Long.MAX_VALUE && hasLostTally(fleet)) {
       begin();
+    }
+    // A site that replied, and was then written off, may never have sent all that it spoke of.
+    if (logs instanceof DepotLogs known
+        && WrittenOffSites.of(fleet).depots().stream().anyMatch(known.lengths()::containsKey)) {
+      logs =
+          logsOf(
+              known.closes().roster().names().stream()
+                  .map(depot -> requireNonNull(fleet.sites().get(depot)))
+                  .toList());
     }
     tallies = fleet.tallies();
     removedNodes = fleet.membership().removed().size();
