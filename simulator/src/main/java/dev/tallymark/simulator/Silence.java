@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +64,8 @@ final class Silence {
       tell.accept(depot.name() + " closes ahead through " + through);
       beforeHoliday =
           Optional.of(
-              new Before(through, 
+              new Before(
+                  through,
                   cluster.newestFleet().version(),
                   cluster.copies().losses(),
                   cluster.copies().areShort()));
@@ -118,7 +118,9 @@ final class Silence {
 
   /** What is due of the facts and closes as they are now, and has not come to a subscriber. */
   Demand demand() {
-    return new Demand(heardThrough(Time.NEVER), heardThrough(beforeHoliday.map(Before::through).orElse(Time.NEVER)));
+    return new Demand(
+        heardThrough(Time.NEVER),
+        heardThrough(beforeHoliday.map(Before::through).orElse(Time.NEVER)));
   }
 
   private Heard heardThrough(long time) {

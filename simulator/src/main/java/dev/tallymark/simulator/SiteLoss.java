@@ -103,8 +103,7 @@ final class SiteLoss {
     } else {
       tell.accept(machine.name() + " is backed up");
       world.after(
-          millis,
-          () -> world.after(isWhole(backup) ? 0 : SEALED_MILLIS, () -> loseAllBut(backup)));
+          millis, () -> world.after(isWhole(backup) ? 0 : SEALED_MILLIS, () -> loseAllBut(backup)));
     }
   }
 

@@ -29,7 +29,8 @@ class LostSiteEdgesTest {
         fleet
             .world
             .network()
-            .lose(message -> site("d002").contains(message.from()) && message.topic() == Topic.FLOW);
+            .lose(
+                message -> site("d002").contains(message.from()) && message.topic() == Topic.FLOW);
     fleet.scan("unsent", "d002", 3 * HOUR, "arrive");
     fleet.tally("t0").crash();
     fleet.tally("t0").start();

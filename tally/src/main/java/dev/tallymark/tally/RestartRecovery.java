@@ -2,7 +2,6 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
@@ -10,6 +9,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
