@@ -24,6 +24,7 @@ import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -162,6 +163,17 @@ public final class DepotNode implements Depot {
             done.accept(
                 response instanceof Response.Counted(Recount recount)
                     ? Optional.of(recount)
+                    : Optional.empty()));
+  }
+
+  @Override
+  public void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
+    submit(
+        new Request.NoteSources(news),
+        response ->
+            done.accept(
+                response instanceof Response.Sources(Map<String, String> ids)
+                    ? Optional.of(ids)
                     : Optional.empty()));
   }
 

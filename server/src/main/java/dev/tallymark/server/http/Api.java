@@ -24,6 +24,7 @@ public final class Api {
   private static final String FACTS = "/v1/facts/:stream";
   private static final String CLOSE = "/v1/close";
   private static final String CLOCK = "/v1/clock";
+  private static final String SOURCES = "/v1/sources";
   private static final String PROGRAMS = "/v1/programs";
   private static final String PROGRAM = PROGRAMS + "/:name";
   private static final String ANSWERS = PROGRAM + "/answers";
@@ -65,7 +66,15 @@ public final class Api {
         "/v1/health",
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
-    var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
+    var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
+    var calls =
+        new DepotCalls(
+            depot,
+            genesis::schema,
+            clock::fleetIsOnWallClock,
+            supervisor,
+            bodies,
+            routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
     routes.add(
@@ -83,9 +92,11 @@ public final class Api {
         gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
     routes.add(
         "GET", "/v1/disclosures", gate.forAdmin(new DisclosureCalls(depot, supervisor)::get));
-    var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
     routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));
     routes.add("PUT", CLOCK, gate.forAdmin(site.unlessWrittenOff(clock::put)));
+    var sources = new SourceCalls(supervisor, bodies);
+    routes.add("GET", SOURCES, gate.forDepot(depot, site.unlessWrittenOff(sources::get)));
+    routes.add("PUT", SOURCES, gate.forDepot(depot, site.unlessWrittenOff(sources::put)));
     routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
@@ -153,7 +164,7 @@ public final class Api {
     routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));
     routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
     routes.add(
-        "POST", SNAPSHOT, gate.forAdmin(new SnapshotCall<>(supervisor, Tally::health)::take));
+        "POST", SNAPSHOT, gate.forAdmin(new SnapshotCall<>(supervisor, Tally::readiness)::take));
     var blinding = new BlindingCalls(supervisor, bodies);
     routes.add("GET", "/v1/blinding", gate.forAnalysts(blinding::get));
     routes.add("PUT", "/v1/blinding/caps", gate.forAdmin(blinding::putCap));
@@ -201,6 +212,8 @@ public final class Api {
     routes.add("POST", CLOSE, elsewhere);
     routes.add("GET", CLOCK, elsewhere);
     routes.add("PUT", CLOCK, elsewhere);
+    routes.add("GET", SOURCES, elsewhere);
+    routes.add("PUT", SOURCES, elsewhere);
     routes.add("GET", "/v1/disclosures", elsewhere);
     return routes;
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** What a probe has given so far, by output. Each value is a constant term. */
 final class ProbeRows {
@@ -50,6 +51,10 @@ final class ProbeRows {
 
   List<List<Term>> of(String output) {
     return byOutput.getOrDefault(output, List.of()).stream().sorted(ORDER).toList();
+  }
+
+  void replaceAll(UnaryOperator<List<List<Term>>> change) {
+    byOutput.replaceAll((_, rows) -> change.apply(rows));
   }
 
   static Map<Term.Variable, Term> binding(List<Term.Variable> columns, List<Term> row) {
