@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -186,6 +187,8 @@ final class Owner {
       case Request.CloseAhead close -> closeAhead(close, done);
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
+      case Request.NoteSources(Map<String, String> news) ->
+          lead.whenConfirmed(() -> noteSources(news, done));
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
@@ -227,6 +230,11 @@ final class Owner {
       done.accept(
           new Response.Replied(new Depot.Unavailable("another call set the clock meanwhile")));
     }
+  }
+
+  private void noteSources(Map<String, String> news, Consumer<Response> done) {
+    var ids = new Response.Sources(new SourceTopics(log, lead, host.random()).note(news));
+    lead.whenCommitted(() -> done.accept(ids));
   }
 
   private void replyWithClock(Consumer<Response> done) {

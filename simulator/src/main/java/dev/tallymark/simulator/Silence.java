@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +28,7 @@ final class Silence {
   }
 
   /** How things stood when a depot was first asked to close ahead. */
-  private record Before(long version, long diskLosses, boolean copiesWereShort) {}
+  private record Before(long through, long version, long diskLosses, boolean copiesWereShort) {}
 
   private record Due(List<Integer> revision, Set<Judge.Row> rows) {}
 
@@ -66,6 +65,7 @@ final class Silence {
       beforeHoliday =
           Optional.of(
               new Before(
+                  through,
                   cluster.newestFleet().version(),
                   cluster.copies().losses(),
                   cluster.copies().areShort()));
@@ -119,8 +119,12 @@ final class Silence {
   /** What is due of the facts and closes as they are now, and has not come to a subscriber. */
   Demand demand() {
     return new Demand(
-        Heard.of(cluster, one -> !one.isLost() && !one.equals(depot)),
-        Heard.of(cluster, Predicate.not(DepotRecord::isLost)));
+        heardThrough(Time.NEVER),
+        heardThrough(beforeHoliday.map(Before::through).orElse(Time.NEVER)));
+  }
+
+  private Heard heardThrough(long time) {
+    return Heard.of(cluster, one -> one.equals(depot) ? time : Time.FOR_EVER);
   }
 
   void report(Map<String, Long> seen) {

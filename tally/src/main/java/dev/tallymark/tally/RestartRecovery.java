@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
@@ -110,6 +111,15 @@ final class RestartRecovery {
   void follow(Fleet fleet) {
     if (lastDoubtfulOrigin != Long.MAX_VALUE && hasLostTally(fleet)) {
       begin();
+    }
+    // A site that replied, and was then written off, may never have sent all that it spoke of.
+    if (logs instanceof DepotLogs known
+        && WrittenOffSites.of(fleet).depots().stream().anyMatch(known.lengths()::containsKey)) {
+      logs =
+          logsOf(
+              known.closes().roster().names().stream()
+                  .map(depot -> requireNonNull(fleet.sites().get(depot)))
+                  .toList());
     }
     tallies = fleet.tallies();
     removedNodes = fleet.membership().removed().size();

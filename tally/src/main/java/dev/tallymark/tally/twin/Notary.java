@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
@@ -59,6 +60,9 @@ final class Notary {
   /** The programs that may have {@link PackedAnswers}. */
   private final Set<Long> packing = new TreeSet<>();
 
+  /** The programs of which answers are held only because too many wait to be disclosed. */
+  private final Set<Long> awaitingRoom = new TreeSet<>();
+
   private final LongUnaryOperator reached;
   private final Evaluations evaluations;
   private final DisclosureQueue undisclosed;
@@ -107,19 +111,29 @@ final class Notary {
 
   /** To be called when the frontier has moved. */
   void retry() {
-    held.forEach(
-        (program, waiting) -> {
-          if (waiting.removeIf(this::release)) {
-            long left = waiting.stream().mapToLong(Held::bytes).sum();
-            evaluations.get(program).ifPresent(one -> one.packedAnswers().setLooseBytes(left));
-          }
-        });
-    held.values().removeIf(List::isEmpty);
+    List.copyOf(held.keySet()).forEach(this::retry);
+  }
+
+  private void retry(long program) {
+    if (held.get(program) instanceof List<Held> waiting && waiting.removeIf(this::release)) {
+      long left = waiting.stream().mapToLong(Held::bytes).sum();
+      evaluations.get(program).ifPresent(one -> one.packedAnswers().setLooseBytes(left));
+      if (waiting.isEmpty()) {
+        held.remove(program);
+      }
+    }
   }
 
   /** Lets a few of each program's packed answers leave, and says whether it looked at any. */
   boolean retryPacked() {
     boolean any = false;
+    for (long program : List.copyOf(awaitingRoom)) {
+      if (!undisclosed.isFullFor(program)) {
+        awaitingRoom.remove(program);
+        retry(program);
+        any = true;
+      }
+    }
     for (Evaluation evaluation : packers()) {
       long program = evaluation.program().id();
       List<Held> some =
@@ -215,7 +229,12 @@ final class Notary {
     if (!need.parts().isEmpty() && !frontier.cuts().of(answer.program()).covers(need)) {
       return false;
     }
-    if (DisclosureQueue.hasTokens(answer)) {
+    if (DisclosureQueue.hasTokens(answer) && !keepsTokens(answer.program())) {
+      if (undisclosed.isFullFor(answer.program())) {
+        // The queue is on the heap, whereas held answers are weighed and can go to the disk.
+        awaitingRoom.add(answer.program());
+        return false;
+      }
       evaluations
           .get(answer.program())
           .ifPresentOrElse(
@@ -226,6 +245,14 @@ final class Notary {
     need.parts().forEach(this::show);
     answers.add(labeled(answer));
     return true;
+  }
+
+  private boolean keepsTokens(long program) {
+    return evaluations
+        .get(program)
+        .map(Evaluation::program)
+        .filter(QuestionName::keepsTokens)
+        .isPresent();
   }
 
   private Item.Derived labeled(Item.Derived answer) {

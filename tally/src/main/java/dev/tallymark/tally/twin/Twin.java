@@ -44,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +71,9 @@ public final class Twin {
   private static final long USUAL_CUT_MILLIS = 15;
 
   private static final int EXCESS_REST = 12;
+
+  /** A cut that took longer than this allows for was held up by a pause, and was not that dear. */
+  private static final long LONGEST_CUT_REST_MILLIS = 2_000;
 
   private static final long HEARTBEAT_MILLIS = 1_000;
 
@@ -108,6 +112,7 @@ public final class Twin {
   private final Alarm turn;
   private final Alarm heartbeat;
   private final ProgramBudgets budgets;
+  private final DiskRoom diskRoom;
   private final BackfillScheduler backfills;
   private final DepotIntake intake;
   private final ArrangementUpkeep upkeep;
@@ -176,7 +181,8 @@ public final class Twin {
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
-    budgets = new ProgramBudgets(evaluations, frontier, kennel);
+    diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);
+    budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
     backfills =
         new BackfillScheduler(
             new BackfillCohort.Context(
@@ -189,9 +195,11 @@ public final class Twin {
     waitingReplies =
         new WaitingReplies(
             host.clock(),
-            program -> WaitingSearch.begin(genesis.schema(), frontier, evaluations, program));
+            program ->
+                WaitingSearch.begin(genesis.schema(), frontier, evaluations, budgets, program));
     checkpoints =
-        new Checkpoints(host, place, genesis, evaluations, new Places(), this::isFirstTwin);
+        new Checkpoints(
+            host, place, genesis, evaluations, new Places(), diskRoom, this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
       arrangements.deleteOrphans();
@@ -315,7 +323,12 @@ public final class Twin {
 
   /** Who holds the program back. Empty if it cannot say just now. */
   public Optional<List<Tally.Waiting>> waiting(long program) {
-    return waitingReplies.of(program);
+    return waitingReplies
+        .of(program)
+        .map(
+            closes ->
+                Stream.concat(closes.stream(), undisclosed.waiting(program, fleet).stream())
+                    .toList());
   }
 
   /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */
@@ -330,7 +343,7 @@ public final class Twin {
   }
 
   public Readings readings() {
-    return new Readings(frontier, evaluations, caughtUp);
+    return new Readings(frontier, evaluations, budgets, caughtUp);
   }
 
   /** The program has been suspended elsewhere, so here it could only pile up what it is sent. */
@@ -403,7 +416,7 @@ public final class Twin {
       cutDue = now() + Math.max(CUT_MILLIS, restAfterCut(now() - start - 1));
     }
     boolean more =
-        evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), undisclosed::isFullFor);
+        evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), this::awaitsDisclosure);
     upkeep.step(evaluations.all().size(), evaluations.areAtRest());
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
@@ -436,8 +449,13 @@ public final class Twin {
     }
   }
 
+  /** Only a program at rest can be saved, so it goes on if the checkpoint waits for it (I6). */
+  private boolean awaitsDisclosure(long program) {
+    return undisclosed.isFullFor(program) && !checkpoints.isHeldUpBy(program);
+  }
+
   private static long restAfterCut(long millis) {
-    return CUT_REST * millis
+    return Math.min(CUT_REST * millis, LONGEST_CUT_REST_MILLIS)
         + Math.clamp(EXCESS_REST * (millis - USUAL_CUT_MILLIS), 0, HEARTBEAT_MILLIS);
   }
 
@@ -542,6 +560,10 @@ public final class Twin {
     }
     saveClosesAhead();
     savings.trim(evaluations.version());
+    diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
+    if (!checkpoints.isUnderWay()) {
+      diskRoom.lookAtState();
+    }
     if (!frontier.isDormant() || beats++ % DORMANT_BEATS == 0) {
       savings.confirm(fleet.isReplayable() || isServedByAll());
       outboxes.all().forEach(Outbox::repeat);
