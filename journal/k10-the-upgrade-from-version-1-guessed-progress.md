@@ -9,3 +9,5 @@
 **Test.** `UnreadableCheckpointsTest.noProgressIsGuessedFromACheckpointThatMayBeAheadOfTheAnswers`, which takes the place of the test that expected the guess.
 
 **Cost.** Programs with a short look-back, which used to go on, must now be added again with a `start`. No release has written version 1.
+
+**Why the refusal is not narrower.** A short look-back says which facts a given progress needs, but version 1 stored no progress. Starting from the oldest stored facts could skip answers that had not been derived when the node stopped, and nothing on its disk says whether there were any.

@@ -9,3 +9,5 @@
 **Test.** `ImageTest`.
 
 **Cost.** The first `up` of a build waits for its files to reach the disk.
+
+**Attempts to break it.** We read every other file that `up` writes. The JVM's options, the start scripts, the configuration and the keys all go through a synced rename. Only pid files do not, and they mean nothing after a power cut.

@@ -10,3 +10,5 @@ We first had twins name the output in each answer, but an older node would have 
 **Test.** `RunningBuildTest`, and `StoredPlansTest.aNodeThatCannotRunAPlanStillTakesEveryAnswerOfItsLane`.
 
 **Cost.** An upgrade across versions of the wire format still stops the whole fleet: this build does not speak version 1. A build of version 2 can be upgraded one node at a time. There is one new topic between tally nodes, which an older build ignores. So the lane still waits while only such builds can run the plan.
+
+**Attempts to break it.** `up` writes the depots' options on every host, so the check also works on one with tally nodes alone. It sees only its own machine: a host whose nodes are all stopped is upgraded, and its nodes then refuse the others. A rolling upgrade from version 2 under load broke no promise.
