@@ -8,6 +8,8 @@ from fleet import NO_REPLY, connect
 from model import COLUMNS, FOREVER, PROGRAMS, source
 
 SECRET = "SECRETSIGNER"
+# Each move starts again at the last progress, so one who always leaves a long burst never gets past it. The report says when that happens.
+MOVES_IN_VAIN = 30
 
 
 def now():
@@ -127,7 +129,7 @@ class Subscriber:
     def __init__(self, run, name, node=None, cursor=None):
         self.run, self.name, self.node, self.random = run, name, node, random.Random(f"{run.seed}{name}")
         self.progress, self.cursor, self.rows, self.stopped, self.events = -1, cursor, set(), False, []
-        self.suspended = False
+        self.moves, self.suspended = 0, False
         self.entry = {"name": name, "node": node, "events": self.events}
         run.record["subscriptions"].append(self.entry)
         self.thread = spawn(run, self.work)
@@ -165,7 +167,10 @@ class Subscriber:
                 elif line == b"\n" and "data" in fields:
                     self.take(fields)
                     fields = {}
-                    if not self.node and self.random.random() < 0.002:  # Leave in the middle of a burst.
+                    if not self.node and self.moves < MOVES_IN_VAIN and self.random.random() < 0.002:  # Leave in the middle of a burst.
+                        self.moves += 1
+                        if self.moves == MOVES_IN_VAIN:
+                            self.run.notes.append(f"a subscriber of {self.name} moved {self.moves} times with no new progress, and then stayed")
                         return
         finally:
             link.close()
@@ -175,6 +180,7 @@ class Subscriber:
         self.events.append((fields["event"], now(), data))
         self.cursor = fields.get("id", self.cursor)
         if fields["event"] == "progress":
+            self.moves *= data["through"] <= self.progress
             self.progress = max(self.progress, data["through"])
         elif fields["event"] != "answer":
             self.suspended = {"suspended": True, "resumed": False}.get(fields["event"], self.suspended)
