@@ -184,6 +184,7 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
@@ -194,6 +195,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
+- [Waits that were too short](waits-that-were-too-short.md)
+- [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
 - [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)
@@ -221,7 +224,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N6: an answer of the far future put off every change](n6-a-future-scan-put-off-every-change.md): the fleet chose its time in silence.
 - [N12: a new table stopped its readers while a depot was off](n12-a-new-version-waited-for-a-depot-that-was-off.md): a look-back was checked against the retention alone.
 - [A change of priority left the answering version in its old lane](a-change-of-priority-left-a-version-behind.md): only the newest run was moved.
-- [K28 and K29: three limits that stay](k28-k29-limits-that-stay.md): each would need facts that are gone, or would take an answer back.
+- [K28 and K29: two limits that stay, and one that went](k28-k29-limits-that-stay.md): each of the two would need facts that are gone, or would take an answer back.
+- [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
+- [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
+- [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.
+- [M3: Suspicions about versions, tables and promises](m3-versions.md)
 - [W10: a node on an old disk gave the answers of replaced rules](w10-an-old-disk-gave-replaced-rules.md): with no quorum it trusted its own copy of the catalog.
 - [W9: a change began behind a subscriber](w9-a-change-began-behind-a-subscriber.md): one node vouched for what another had delivered and forgotten.
 - [W5: answers came from a table that was not in force](w5-answers-of-a-table-that-was-not-in-force.md): an answer with no stamp belonged to any time, and only deployed readers guarded the past.
@@ -244,6 +251,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
 - [M2: lesser promises that are still broken](m2-lesser-broken-promises.md): none is fixed, and most have a test that is expected to fail.
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
+- [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
+- [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
+- [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md): open.
+- [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
 - [W7: a constant relation that recursed through a negation was derived late](w7-a-constant-cycle-was-derived-late.md): needs asked it for their depots while it was empty.
 - [X2: one wide row ended depots and twins](x2-one-wide-row-ended-nodes.md): a symbol is one word in an engine, and was written out in full for each column.
@@ -261,7 +272,17 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
 - [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
+- [M3: Smaller faults in security](m3-smaller-faults-in-security.md)
+- [K32: strangers could close a scanner's new connections](k32-strangers-closed-scanners-connections.md): fixed for idle strangers, and not for a flood.
+- [K33: `why` disclosed more than it showed](k33-why-disclosed-more-than-it-showed.md): its probes now keep their tokens.
+- [K34: depots ran a forged plan](k34-depots-ran-a-forged-plan.md): each now checks it by its own schema.
+- [K35: `waiting` named no depot while disclosure was stuck](k35-waiting-named-nobody-for-a-disclosure.md)
+- [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
+- [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
+- [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
+- [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
+- [M3: the suspicions about recovery and load](m3-recovery-and-load.md)
 - [M3: the suspicions about a fleet's size and age](m3-node-size.md)

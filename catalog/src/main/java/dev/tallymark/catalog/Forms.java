@@ -15,9 +15,11 @@ import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteCloses;
+import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
+import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -104,6 +106,7 @@ final class Forms {
       case Change.EndRuns c -> writeIds(c.ids(), out.octet(103));
       case Change.ShrinkTables c -> out.octet(120).list(c.smaller(), StaticTable::write);
       case Change.SkipVersions c -> out.octet(121).natural(c.after());
+      case Change.NarrowGap c -> c.gap().write(out.octet(140));
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -151,6 +154,7 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.ReportPause c -> c.pause().write(out.octet(109).text(c.depot()));
       case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
       case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
       case Change.ChooseAgain c -> out.octet(76).natural(c.round());
@@ -197,6 +201,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
       case 118 ->
           new Change.Admit(in.text(), in.signed(), in.text(), List.copyOf(in.list(In::index)));
@@ -215,6 +220,7 @@ final class Forms {
       case 103 -> new Change.EndRuns(readIds(in));
       case 120 -> new Change.ShrinkTables(List.copyOf(in.list(StaticTable::read)));
       case 121 -> new Change.SkipVersions(in.natural());
+      case 140 -> new Change.NarrowGap(VersionGap.read(in));
       case 51 -> new Change.EndPreviousRun(in.natural());
       case 80 -> new Change.RecordBlindingKey(in.fixed());
       case 81 -> new Change.CapDisclosures(in.text(), readOptional(in));

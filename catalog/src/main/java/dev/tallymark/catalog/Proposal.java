@@ -50,6 +50,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.EndRuns _,
           Change.ShrinkTables _,
           Change.SkipVersions _,
+          Change.NarrowGap _,
           Change.CreateLog _,
           Change.ChangePair _,
           Change.AddSite _,
@@ -61,6 +62,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.CloseAhead _,
           Change.ReportClock _,
           Change.ReportCloses _,
+          Change.ReportPause _,
           Change.Admit _ ->
           Optional.empty();
     };
@@ -72,7 +74,9 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
     return inner instanceof Change.ChargeGuesses
             || inner instanceof Change.ShrinkTables
             || inner instanceof Change.SkipVersions
+            || inner instanceof Change.NarrowGap
             || inner instanceof Change.ReportCloses
+            || inner instanceof Change.ReportPause
             || (inner instanceof Change.Admit admit && !admit.endedStreams().isEmpty())
         ? Optional.empty()
         : Optional.of(new Proposal(id, basis, change, false));

@@ -2,8 +2,11 @@ package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /** A topic to write to, whose failures cannot go unnoticed. */
@@ -19,6 +22,30 @@ final class Outlet {
 
   /** {@code headers} are names and values in turn. */
   void send(byte @Nullable [] key, byte @Nullable [] value, String... headers) {
+    send(failed -> failure = failed, key, value, headers);
+  }
+
+  /** {@code tooLarge} runs on any thread, before the next {@link #flush} returns. */
+  void sendUnlessTooLarge(Runnable tooLarge, byte[] key, byte[] value, String... headers) {
+    send(
+        failed -> {
+          if (failed instanceof RecordTooLargeException
+              || failed instanceof RecordBatchTooLargeException) {
+            tooLarge.run();
+          } else {
+            failure = failed;
+          }
+        },
+        key,
+        value,
+        headers);
+  }
+
+  private void send(
+      Consumer<Exception> onFailure,
+      byte @Nullable [] key,
+      byte @Nullable [] value,
+      String[] headers) {
     var record = new ProducerRecord<byte[], byte[]>(topic, key, value);
     for (int i = 0; i < headers.length; i += 2) {
       record.headers().add(headers[i], headers[i + 1].getBytes(UTF_8));
@@ -28,7 +55,7 @@ final class Outlet {
             record,
             (_, failed) -> {
               if (failed != null) {
-                failure = failed;
+                onFailure.accept(failed);
               }
             });
   }

@@ -4,6 +4,7 @@ import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -99,12 +100,25 @@ public interface Depot {
    */
   void recount(int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done);
 
+  /**
+   * Notes the id of the topic that each of these sources reads, and gives all such ids once they
+   * are durable on both members. Empty if the member cannot be sure of that.
+   */
+  default void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
+    done.accept(Optional.empty());
+  }
+
   /** What has left the whole site, by account. Empty if this node's copy may be old. */
   default void ledger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {
     done.accept(Optional.empty());
   }
 
   Health health();
+
+  /** False from a start until it has copied its partner's ledger of disclosures. */
+  default boolean hasLedger() {
+    return true;
+  }
 
   /** What is wrong at this node's site, though it serves. */
   default Optional<String> warning() {

@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class Owner {
   private final SiteReporter reporter;
   private final LatenessMeter lateness;
   private final AheadCloses aheadCloses;
+  private final PausePromise pause;
   private final ClockReporter clockReporter;
   private final ClosesReporter closesReporter;
   private final TimeLimits limits;
@@ -77,7 +79,8 @@ final class Owner {
             () -> clockSetting(log, genesis).allowanceMillis(),
             lateness,
             new TrafficSampler(genesis, log, streams));
-    aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers);
+    pause = new PausePromise(site.depot(), catalog, host.disk(), log, lead);
+    aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     this.catalog = catalog;
@@ -102,7 +105,7 @@ final class Owner {
     followClockSetting(log.prefix(log.length()).horizon());
     reporter.report();
     lead.whenCommitted(clockReporter::report);
-    lead.whenCommitted(closesReporter::reportEnds);
+    lead.whenCommitted(this::reportEnds);
     catalogChanged();
   }
 
@@ -124,6 +127,20 @@ final class Owner {
     endStreamsAsAdmitted();
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
+    pause.report();
+  }
+
+  void logCommitted() {
+    pause.report();
+  }
+
+  boolean holdsFeeds() {
+    return pause.holdsFeeds();
+  }
+
+  private void reportEnds() {
+    aheadCloses.recordDeparture();
+    closesReporter.reportEnds();
   }
 
   /** Answers that knew nothing of a newcomer may have relied on these closes for ever (I7). */
@@ -170,6 +187,8 @@ final class Owner {
       case Request.CloseAhead close -> closeAhead(close, done);
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
+      case Request.NoteSources(Map<String, String> news) ->
+          lead.whenConfirmed(() -> noteSources(news, done));
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
@@ -211,6 +230,11 @@ final class Owner {
       done.accept(
           new Response.Replied(new Depot.Unavailable("another call set the clock meanwhile")));
     }
+  }
+
+  private void noteSources(Map<String, String> news, Consumer<Response> done) {
+    var ids = new Response.Sources(new SourceTopics(log, lead, host.random()).note(news));
+    lead.whenCommitted(() -> done.accept(ids));
   }
 
   private void replyWithClock(Consumer<Response> done) {
@@ -284,7 +308,7 @@ final class Owner {
     if (!decision.entries().isEmpty()) {
       lead.append(decision.entries());
       if (decision.reply() instanceof Depot.Closed closed && closed.through() == Time.FOR_EVER) {
-        lead.whenCommitted(closesReporter::reportEnds);
+        lead.whenCommitted(this::reportEnds);
       }
     }
   }

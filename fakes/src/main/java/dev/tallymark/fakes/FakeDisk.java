@@ -5,6 +5,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Scratch;
+import dev.tallymark.node.Space;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +16,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,18 +95,26 @@ public final class FakeDisk {
   /** Keeps what it has now as a damaged store, in which these keys cannot be read. */
   public void keepAsDamaged(Predicate<byte[]> unreadable) {
     var kept = new TreeMap<>(items);
-    kept.keySet().removeIf(unreadable);
     int number = damagedStores.size();
     damagedStores.add(
         new DamagedStore() {
           @Override
           public List<byte[]> readable(byte[] key) {
-            return Stream.ofNullable(kept.get(key)).toList();
+            return Stream.ofNullable(kept.get(key)).filter(_ -> !unreadable.test(key)).toList();
           }
 
           @Override
           public List<byte[]> latest(byte[] key) {
             return number < supersededStores ? List.of() : readable(key);
+          }
+
+          @Override
+          public List<byte[]> readableUnder(byte[] prefix) {
+            return number < supersededStores
+                ? List.of()
+                : kept.subMap(prefix, Space.after(prefix)).keySet().stream()
+                    .flatMap(key -> readable(key).stream())
+                    .toList();
           }
         });
   }
@@ -167,15 +178,24 @@ public final class FakeDisk {
 
   /** A disk that reads as this one would after the worst power cut. It takes no writes. */
   public Disk durableView() {
+    return view(this::durable, this::durableCopy);
+  }
+
+  /** A disk that reads as the copy does. It takes no writes. */
+  public static Disk viewOf(Copy copy) {
+    return view(copy.items()::get, () -> copy);
+  }
+
+  private static Disk view(Function<byte[], byte @Nullable []> values, Supplier<Copy> all) {
     return new Disk() {
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return durable(key);
+        return values.apply(key);
       }
 
       @Override
       public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
-        return first(durableCopy().items().subMap(from, to), maxItems, maxBytes);
+        return first(all.get().items().subMap(from, to), maxItems, maxBytes);
       }
 
       @Override

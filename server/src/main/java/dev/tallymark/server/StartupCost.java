@@ -11,9 +11,11 @@ import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.KnownStatics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,14 +38,27 @@ public final class StartupCost {
 
   private static final long FREE_STATIC_ROWS = 2_000_000;
 
-  private final Genesis genesis;
+  private final Schema schema;
+  private final KnownStatics statics;
   private final Source source;
   private final CompileBudget budget;
 
   public StartupCost(Genesis genesis, Source source, CompileBudget budget) {
-    this.genesis = genesis;
+    this(genesis.schema(), genesis.knownStatics(), source, budget);
+  }
+
+  private StartupCost(Schema schema, KnownStatics statics, Source source, CompileBudget budget) {
+    this.schema = schema;
+    this.statics = statics;
     this.source = source;
     this.budget = budget;
+  }
+
+  /** Refuses what every fleet with the plan's schema would, whatever rows its tables have. */
+  public static Result<Plan> checkWithoutTables(Source source, Plan plan, Outline outline) {
+    return new StartupCost(
+            plan.schema(), new KnownStatics(Map.of()), source, new CompileBudget(STEPS, () -> {}))
+        .check(plan, outline);
   }
 
   /** For a plan that is laid out for a fleet. */
@@ -54,8 +69,8 @@ public final class StartupCost {
           "make several programs of it");
     }
     var stages = new ArrayList<>(plan.stages().subList(1, plan.stages().size()));
-    outline.extracts().forEach(extract -> stages.add(extract.form().stage(genesis.schema())));
-    outline.remainder().ifPresent(left -> stages.add(left.form().stage(genesis.schema())));
+    outline.extracts().forEach(extract -> stages.add(extract.form().stage(schema)));
+    outline.remainder().ifPresent(left -> stages.add(left.form().stage(schema)));
     return check(plan, stages);
   }
 
@@ -65,7 +80,8 @@ public final class StartupCost {
   }
 
   private Result<Plan> check(Plan plan, List<Stage> stages) {
-    long allRows = genesis.statics().values().stream().mapToLong(List::size).sum();
+    long allRows =
+        schema.statics().stream().mapToLong(one -> statics.newest(one.name()).size()).sum();
     if (stages.stream().mapToLong(this::staticRowsRead).sum()
         > FREE_STATIC_ROWS + MAX_STATIC_PASSES * allRows) {
       return refused(
@@ -81,9 +97,7 @@ public final class StartupCost {
   }
 
   private long staticRowsRead(Stage stage) {
-    return atoms(stage).stream()
-        .mapToLong(atom -> genesis.statics().getOrDefault(atom.relation(), List.of()).size())
-        .sum();
+    return atoms(stage).stream().mapToLong(atom -> statics.newest(atom.relation()).size()).sum();
   }
 
   private void rehearse(Stage stage) {
@@ -94,8 +108,7 @@ public final class StartupCost {
     for (Literal.Atom atom : atoms(stage)) {
       CompileBudget.spend(rules.getOrDefault(atom.relation(), 0L) * atom.arguments().size());
     }
-    var _ =
-        new StandaloneStage(new Engine.Setup(genesis.schema(), stage, Map.of(), 0), (_, _) -> {});
+    var _ = new StandaloneStage(new Engine.Setup(schema, stage, Map.of(), 0), (_, _) -> {});
   }
 
   private static List<Step> steps(Stage stage) {

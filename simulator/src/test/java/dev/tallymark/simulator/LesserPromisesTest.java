@@ -51,7 +51,6 @@ class LesserPromisesTest {
 
   /** K27. */
   @Test
-  @KnownBug("can be replaced after a restart")
   void aStalledProgramCanBeReplacedAfterEveryTallyNodeHasRestarted() {
     assertThat(replaceAStalledProgram(List.of())).isInstanceOf(ReplaceOutcome.Done.class);
     assertThat(replaceAStalledProgram(TALLIES))
@@ -61,7 +60,6 @@ class LesserPromisesTest {
 
   /** K30. */
   @Test
-  @KnownBug("saves while the catalog is down")
   void aCappedProgramThatWaitsForTheCatalogHoldsUpNoCheckpoint() {
     assertThat(savesWhileTheseWait(5)).isTrue();
     assertThat(savesWhileTheseWait(4_000)).as("the twin saves while the catalog is down").isTrue();
@@ -69,7 +67,6 @@ class LesserPromisesTest {
 
   /** K33. Two depots count each value. */
   @Test
-  @KnownBug("discloses only what it shows")
   void anExplanationDisclosesOnlyWhatItShows() throws IOException {
     Map<String, List<List<Object>>> statics =
         Map.of("route_stop", List.of(List.of("r", "d000")), "region", List.of());
@@ -94,7 +91,6 @@ class LesserPromisesTest {
 
   /** K34. The plan was made for a schema in which the signer is not private. */
   @Test
-  @KnownBug("refuses a forged plan")
   void aDepotRefusesAPlanThatSendsAPrivateColumn() throws IOException {
     String open = schemaText().replace(" blinded,", ",").replace("symbol private", "symbol");
     Schema forged = Language.schema(new Source("schema.dl", open)).orElseThrow();
@@ -113,7 +109,6 @@ class LesserPromisesTest {
 
   /** K35. */
   @Test
-  @KnownBug("names a depot while disclosure is stuck")
   void waitingNamesADepotWhileNoneDiscloses() {
     var fleet = ScriptedFleet.blinded(2, 2, 1);
     Deployment missing = fleet.deploy("missing", example("missing"));
@@ -132,7 +127,6 @@ class LesserPromisesTest {
 
   /** K37. */
   @Test
-  @KnownBug("outlives restarts")
   void theCountOfUndefinedResultsOutlivesRestartsOfTheDepotAndTheTwins() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment program =
@@ -153,7 +147,6 @@ class LesserPromisesTest {
 
   /** K38. */
   @Test
-  @KnownBug("says that it cannot serve")
   void aTallyNodeThatIsCutOffSaysThatItCannotServe() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment program = fleet.deploy("hit", hits("arrive"));
@@ -216,7 +209,7 @@ class LesserPromisesTest {
   }
 
   /** The sum of the sites' ledgers. */
-  private static long disclosed(World world) {
+  static long disclosed(World world) {
     var values = new AtomicLong();
     world.machines().stream()
         .filter(machine -> machine.name().endsWith("-a"))
@@ -239,7 +232,7 @@ class LesserPromisesTest {
     return IntStream.range(0, count).mapToObj("P%05d"::formatted).toList();
   }
 
-  private static String schemaText() throws IOException {
+  static String schemaText() throws IOException {
     return Files.readString(
         Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl"));
   }

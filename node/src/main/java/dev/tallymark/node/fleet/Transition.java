@@ -75,6 +75,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);
       case Change.ShrinkTables(List<StaticTable> smaller) -> OldTables.shrink(fleet, smaller);
       case Change.SkipVersions(long after) -> skipVersions(fleet, after);
+      case Change.NarrowGap(VersionGap gap) -> MembershipChanges.narrowGap(fleet, gap);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -91,6 +92,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
       case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
+      case Change.ReportPause report -> SiteChanges.reportPause(fleet, report);
       case Change.ReportCloses report -> SiteChanges.reportCloses(fleet, report);
       case Change.ReportClock report -> SiteChanges.reportClock(fleet, report);
       case Change.WriteOffSite writeOff -> SiteChanges.writeOff(fleet, writeOff);

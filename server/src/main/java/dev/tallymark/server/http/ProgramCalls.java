@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -46,6 +47,7 @@ final class ProgramCalls {
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
   private final Examiner examiner;
+  private final PlanRoom planRoom = new PlanRoom(Runtime.getRuntime().maxMemory());
 
   ProgramCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies, Examiner examiner) {
     this.genesis = genesis;
@@ -56,7 +58,7 @@ final class ProgramCalls {
 
   static Session<Tally> serving(Exchange exchange, Supervisor<Tally> supervisor) {
     var session = new Session<>(exchange, supervisor);
-    session.requireServing(Tally::health);
+    session.requireServing(Tally::readiness);
     return session;
   }
 
@@ -78,7 +80,8 @@ final class ProgramCalls {
 
   /**
    * The program that the path names, with every change that any node has confirmed. With no quorum
-   * this node's version serves, so answers flow without the catalog; but it proves no absence.
+   * this node's version serves, so answers flow without the catalog; but it proves no absence. It
+   * is only for a program's answers, and what they wait for.
    */
   static void find(Session<Tally> session, Consumer<Deployment> then) {
     find(session, REFRESH_TRIES, then);
@@ -94,21 +97,36 @@ final class ProgramCalls {
 
   /** Goes on once this node has every change that any node had confirmed before. */
   static void confirmed(Session<Tally> session, Runnable then) {
-    confirmed(session, CONFIRM_TRIES, then);
+    confirmed(session, CONFIRM_TRIES, Problem::noQuorum, then);
   }
 
-  private static void confirmed(Session<Tally> session, int tries, Runnable then) {
+  private static void confirmed(
+      Session<Tally> session, int tries, Supplier<Problem> otherwise, Runnable then) {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
           if (fresh) {
             then.run();
           } else if (tries > 1) {
-            confirmed(session, tries - 1, then);
+            confirmed(session, tries - 1, otherwise, then);
           } else {
-            throw Problem.noQuorum();
+            throw otherwise.get();
           }
         });
+  }
+
+  /** The same for a call that changes nothing. */
+  static void current(Session<Tally> session, Runnable then) {
+    confirmed(session, CONFIRM_TRIES, ProgramCalls::mayBeOld, then);
+  }
+
+  /** The program that the path names, as it is now. */
+  static void findCurrent(Session<Tally> session, Consumer<Deployment> then) {
+    current(session, () -> then.accept(named(session).orElseThrow(() -> noSuchProgram(session))));
+  }
+
+  private static Problem mayBeOld() {
+    return Problem.unavailable("it cannot reach the catalog, and its own copy may be old");
   }
 
   private static Optional<Deployment> named(Session<Tally> session) {
@@ -129,7 +147,8 @@ final class ProgramCalls {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
-          if (named(session).orElse(null) instanceof Deployment program) {
+          if (named(session).orElse(null) instanceof Deployment program
+              && (fresh || !session.ask(machines -> machines.role().isKnownToBeRemoved(program)))) {
             then.accept(program);
           } else if (fresh) {
             throw noSuchProgram(session);
@@ -179,7 +198,7 @@ final class ProgramCalls {
                   EstimateJson.requireFit(accepted, fleet);
                 }
                 if (known.isEmpty()) {
-                  PlanRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
+                  planRoom.require(managing(exchange, supervisor), accepted.compiled().plan());
                 }
                 GuessGate.pass(
                     managing(exchange, supervisor),
@@ -199,6 +218,9 @@ final class ProgramCalls {
         exchange,
         given,
         (bytes, startPoint, fresh) -> {
+          if (!fresh) {
+            throw mayBeOld();
+          }
           FleetProfile fleet = profile(exchange, Lane.NORMAL);
           examine(
               exchange,
@@ -207,7 +229,7 @@ final class ProgramCalls {
               localWork,
               fleet,
               it -> exchange.reply(200, EstimateJson.of(it, fleet)),
-              refused -> refuseIfSure(refused, fresh));
+              ProgramCalls::refuse);
         });
   }
 
@@ -336,7 +358,13 @@ final class ProgramCalls {
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
           if (sameWork && program.requestedStart().equals(change.startPoint())) {
-            exchange.reply(status, body.setAll(analysis));
+            body.setAll(analysis);
+            if (program.options().versions().stored().isEmpty()
+                && outcome == Catalog.Outcome.CHANGED) {
+              exchange.reply(status, body);
+            } else {
+              replyWithPlans(exchange, status, program, body);
+            }
           } else {
             replyWithAnalysis(exchange, program, body);
           }
@@ -359,20 +387,33 @@ final class ProgramCalls {
         program.requestedStart(),
         Optional.of(program.options().localWork()),
         FleetProfile.UNKNOWN,
-        accepted -> exchange.reply(200, body.setAll(accepted.analysis())),
+        accepted -> replyWithPlans(exchange, 200, program, body.setAll(accepted.analysis())),
         refused -> {
           body.putObject("outputs");
           List.of("rules", "leaves", "state").forEach(body::putArray);
           body.putArray("warnings").add("this version would refuse it: " + refused.text());
-          exchange.reply(200, body);
+          replyWithPlans(exchange, 200, program, body);
         });
+  }
+
+  /**
+   * What leaves and what is kept go by the stored plans. Those may be of another build, or of
+   * several versions, so a fresh analysis of the source need not show them.
+   */
+  void replyWithPlans(Exchange exchange, int status, Deployment program, ObjectNode body) {
+    examiner.describe(
+        exchange.bearer().name(),
+        program.runs().toList(),
+        plans ->
+            exchange.later(
+                () -> exchange.reply(status, body.setAll(plans.orElseThrow(Problem::overloaded)))));
   }
 
   void list(Exchange exchange) {
     Session<Tally> session = managing(exchange, supervisor);
-    session.<Boolean>await(
-        (machines, done) -> machines.catalog().refresh(done),
-        _ -> {
+    current(
+        session,
+        () -> {
           ObjectNode body = Json.object();
           ArrayNode list = body.putArray("programs");
           programs(session).values().stream()
@@ -394,7 +435,7 @@ final class ProgramCalls {
   }
 
   static void findWithUsage(Session<Tally> session, BiConsumer<Deployment, Tally.Usage> then) {
-    find(
+    findCurrent(
         session,
         program ->
             session.<Tally.Usage>await(
@@ -480,6 +521,10 @@ final class ProgramCalls {
                     case Examiner.Refused refused -> otherwise.accept(refused);
                   }
                 }));
+  }
+
+  PlanRoom planRoom() {
+    return planRoom;
   }
 
   /** It judges by the newest schema. */

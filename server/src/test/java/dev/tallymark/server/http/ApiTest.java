@@ -24,10 +24,15 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.Syncs;
@@ -91,6 +96,7 @@ class ApiTest {
   private volatile boolean syncsHang;
   private volatile boolean fallsQuiet;
   private volatile boolean knowsTheCatalog;
+  private volatile boolean knownToBeRemoved;
   private volatile Health health = new Health.Serving();
   @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
@@ -142,6 +148,11 @@ class ApiTest {
     }
 
     private Runnable wake = () -> {};
+
+    @Override
+    public boolean isKnownToBeRemoved(Deployment program) {
+      return knownToBeRemoved;
+    }
 
     @Override
     public boolean isWhole() {
@@ -288,6 +299,34 @@ class ApiTest {
               assertThat(program.quotas()).isEqualTo(5);
               assertThat(program.priority()).isEqualTo(Lane.CRITICAL);
             });
+  }
+
+  @Test
+  void aChangeOfPriorityThatOneVersionCannotMakeMovesNoOther() throws Exception {
+    var first =
+        new Deployment(2, "p", "a", 500, 1, 1, "admin", 0, ProgramOptions.DEFAULT)
+            .withTenure(new Tenure(1, Time.NEVER, 900));
+    var second =
+        new Deployment(3, "p", "b", 0, 1, 1, "admin", 0, ProgramOptions.DEFAULT)
+            .withTenure(new Tenure(2, 900, Time.FOR_EVER));
+    ProgramVersion one = first.history().getFirst();
+    Deployment program =
+        Deployment.of(
+            List.of(first, second),
+            List.of(one, second.history().getFirst().withTables(2, 900, one.tables(), "admin", 0)),
+            0);
+    Fleet fleet =
+        genesis()
+            .fleet()
+            .with(3, new TreeMap<>(Map.of("p", program)), Revisions.NONE)
+            .with(3, new Retention(OptionalLong.of(1), OptionalLong.empty(), 100));
+    var catalog = new RacedCatalog(fleet);
+    catalogOf = _ -> catalog;
+    serveTally();
+
+    assertThat(head(call("PUT /v1/programs/p/priority", "{\"priority\": \"critical\"}")))
+        .contains(" 422 ");
+    assertThat(catalog.current().programs().values()).containsExactly(program);
   }
 
   private Genesis genesis() {
@@ -475,6 +514,7 @@ class ApiTest {
 
   @Test
   void oneAnalystsBodiesLeaveRoomForTheAdmins() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     int length = ProgramCalls.MAX_SOURCE_BYTES;
     String trial = request("POST /v1/drafts/trial", tokens.analyst(), 4 * length);
@@ -524,6 +564,7 @@ class ApiTest {
 
   @Test
   void aCallThatChangesSomethingRefusesAQueryParameterThatItDoesNotKnow() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     BufferedReader slip = call("PUT /v1/programs/q?strat=5", "x");
     assertThat(head(slip)).contains("400");
@@ -611,9 +652,34 @@ class ApiTest {
   }
 
   @Test
+  void withNoQuorumNothingIsDescribedThatMayHaveChanged() throws Exception {
+    serveTally();
+    for (String path :
+        List.of(
+            "programs",
+            "programs/p",
+            "programs/p/versions",
+            "statics/region",
+            "retention",
+            "blinding")) {
+      assertThat(head(call("GET /v1/" + path, ""))).as(path).contains(" 503 ");
+    }
+    for (String kind : List.of("analysis", "estimate", "trial")) {
+      assertThat(head(call("POST /v1/drafts/" + kind, "{}"))).as(kind).contains(" 503 ");
+    }
+  }
+
+  @Test
+  void withNoQuorumAProgramThatOthersKnowToBeRemovedGivesNoAnswers() throws Exception {
+    knownToBeRemoved = true;
+    serveTally();
+    assertThat(head(call("GET /v1/programs/p/answers", ""))).contains(" 503 ");
+  }
+
+  @Test
   void withNoQuorumWhatIsKnownIsServedAndNothingIsDenied() throws Exception {
     serveTally();
-    assertThat(head(call("GET /v1/programs/p", ""))).contains("200 OK");
+    assertThat(head(call("GET /v1/programs/p/answers", ""))).contains("200 OK");
     for (String line :
         List.of(
             "GET /v1/programs/q",
@@ -636,6 +702,7 @@ class ApiTest {
   /** Otherwise nobody could remove the programs that keep their lane from catching up. */
   @Test
   void programsCanBeManagedWhileTheLanesCatchUp() throws Exception {
+    catalogOf = RacedCatalog::new;
     serveTally();
     health = new Health.NotServing("catching up with shard 0");
     knowsTheCatalog = true;

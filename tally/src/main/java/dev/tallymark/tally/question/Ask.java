@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -16,22 +18,27 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
-import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.Predecessors;
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -70,6 +77,10 @@ public final class Ask {
   private final SortedMap<String, Integer> guesses;
   private final StartPoint covered;
   private final List<Relation> outputs;
+
+  /** The logs of the depots that gave no reply, and are known to have closed far enough. */
+  private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
+
   private long rememberedBytes;
   private Tenure period;
   private RunningQuestion run;
@@ -92,7 +103,7 @@ public final class Ask {
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
     caller.charge(
         caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of())));
-    through = end.orElseGet(() -> closedThrough(caller, streamsOf(analysis)));
+    through = end.orElseGet(() -> closedThrough(streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
     expiredThrough = start.isPresent() ? Time.NEVER : fleet.retention().expiredThrough();
@@ -155,6 +166,9 @@ public final class Ask {
     List<Tally.Answer> answers =
         batch.answers().stream().filter(it -> period.includes(it.stamp()) && isNew(it)).toList();
     if (batch.state() instanceof Question.Running) {
+      if (!answers.isEmpty()) {
+        awaitFences();
+      }
       requireSameTables();
       return new Question.Batch(answers, batch.state());
     }
@@ -165,10 +179,34 @@ public final class Ask {
     if (reached >= through) {
       return new Question.Batch(answers, batch.state());
     }
-    ended.add(new Predecessor("", 0, revisions.tablesAfter(reached - 1, statics), reached));
+    ended.add(endingAt(reached));
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
+  }
+
+  private Predecessor endingAt(long time) {
+    SortedMap<String, String> tables = revisions.tablesAfter(time - 1, statics);
+    Boundary.TableRanges ranges = new TableBounds(caller.genesis()).in(revisions);
+    long settledBy =
+        caller.compute(
+            source,
+            () ->
+                withTables(tables)
+                    .then(
+                        old ->
+                            withTables(revisions.tablesAfter(time, statics))
+                                .then(
+                                    next ->
+                                        Result.of(
+                                            new Boundary(old, next, time).settledBy(ranges),
+                                            List.of()))));
+    return new Predecessor("", 0, tables, time, settledBy);
+  }
+
+  private Result<Analysis> withTables(SortedMap<String, String> tables) {
+    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
+    return Analyzer.analyze(ScopedProgram.of(analysis.program(), scope));
   }
 
   /** A table that is not yet fenced after this will find that the depots have closed so far. */
@@ -177,9 +215,15 @@ public final class Ask {
       return;
     }
     requireConfirmed(caller);
+    awaitFences();
+  }
+
+  /** A fence that this node has not heard of yet will find the answers so far in its log. */
+  private void awaitFences() {
     long until = period.until();
-    if (!caller.<Boolean>await(
-        (node, done) -> node.tally().questions().awaitFences(statics, until, done))) {
+    if (!statics.isEmpty()
+        && !caller.<Boolean>await(
+            (node, done) -> node.tally().questions().awaitFences(statics, until, done))) {
       throw new QuestionFailed(
           QuestionFailed.Kind.UNAVAILABLE,
           "A static relation that the question reads is getting a new table. Ask again.");
@@ -210,18 +254,31 @@ public final class Ask {
   }
 
   private Caller.Accepted plan(StartPoint from) {
+    Predecessors predecessors =
+        Predecessors.of(
+            ended, from.start(), _ -> true, place -> ended.get(place).settledBy(), ended.size());
     var scope =
         new RunScope(
             Math.max(period.until(), -LookBack.LAST_CLOCK - 1),
             revisions.tablesAfter(from.start(), statics),
             List.of(),
-            Predecessor.latestOf(ended));
+            predecessors.chosen());
     var startPoint = new StartPoint(from.start(), from.since(), scope);
     return caller.accept(
         source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));
   }
 
   private RunningQuestion run(Caller.Accepted plan) {
+    Compiler.Compiled compiled = plan.plan().compiled();
+    Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
+    List<String> needed =
+        switchedOff.entrySet().stream()
+            .filter(off -> !debt.isSettledBy(off.getKey(), off.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!needed.isEmpty()) {
+      throw noReplyFrom(needed);
+    }
     return RunningQuestion.start(
         caller, QuestionName.ASK, source.text(), plan, OptionalLong.of(period.until()));
   }
@@ -251,7 +308,7 @@ public final class Ask {
     return (read.isEmpty() ? all : read).stream().map(schema::streamNumber).toList();
   }
 
-  private static long closedThrough(Caller caller, List<Integer> streams) {
+  private long closedThrough(List<Integer> streams) {
     for (int poll = 1; ; poll++) {
       DepotLogs logs = caller.pollDepots();
       Fleet fleet = caller.fleet();
@@ -265,23 +322,33 @@ public final class Ask {
       }
       long others = least;
       List<String> unknown =
-          logs.silent().stream().filter(depot -> !isClosedAhead(fleet, depot, others)).toList();
+          logs.silent().stream()
+              .filter(depot -> closedAhead(fleet, depot, others).isEmpty())
+              .toList();
       if (unknown.isEmpty()) {
+        logs.silent()
+            .forEach(
+                depot -> switchedOff.put(depot, closedAhead(fleet, depot, others).orElseThrow()));
         return least;
       }
       if (poll == POLLS) {
-        throw new QuestionFailed(
-            QuestionFailed.Kind.UNAVAILABLE,
-            ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
-                    + " later, or give `through` to wait for them.")
-                .formatted(String.join(", ", unknown)));
+        throw noReplyFrom(unknown);
       }
     }
   }
 
-  /** Whether it may be switched off, and is known to have closed through that time before. */
-  private static boolean isClosedAhead(Fleet fleet, String depot, long time) {
-    return fleet.sites().get(depot) instanceof Site site
-        && site.status().closedAhead().filter(log -> log.through() >= time).isPresent();
+  private static QuestionFailed noReplyFrom(List<String> depots) {
+    return new QuestionFailed(
+        QuestionFailed.Kind.UNAVAILABLE,
+        ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
+                + " later, or give `through` to wait for them.")
+            .formatted(String.join(", ", depots)));
+  }
+
+  /** Its log, if it may be switched off, and is known to have closed through that time before. */
+  private static Optional<ClosedAhead> closedAhead(Fleet fleet, String depot, long time) {
+    return Optional.ofNullable(fleet.sites().get(depot))
+        .flatMap(site -> site.status().closedAhead())
+        .filter(log -> log.through() >= time);
   }
 }
