@@ -115,6 +115,34 @@ class SurveyTest {
   }
 
   @Test
+  void norWhileThatNodeIsHeardButItsNewsIsLost() {
+    var cluster = new Cluster(4, 4, 3);
+    List<Machine<Catalog>> voters = cluster.voters();
+    cluster.world.run(2_000);
+    List<FakeDisk.Copy> backups = voters.stream().map(voter -> voter.disk().copy()).toList();
+    cluster.commit(addWithPlan("a"));
+    cluster.world.run(2_000);
+    Runnable mend =
+        cluster
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.from().equals("t3")
+                        && Message.decode(message.body()) instanceof Message.News);
+
+    for (int i = 0; i < voters.size(); i++) {
+      voters.get(i).restore(backups.get(i));
+    }
+    voters.forEach(Machine::start);
+    cluster.world.run(3_000);
+    mend.run();
+    cluster.world.run(10_000);
+
+    cluster.tallies.forEach(tally -> assertHasPlan(cluster, tally, "a"));
+  }
+
+  @Test
   void aDepotsNewerCopyDoesNotReplaceAPlanWithItsDigest() {
     var cluster = new Cluster(5, 1, 3);
     Machine<Catalog> voter = cluster.tallies.getFirst();
