@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.LongFunction;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
@@ -261,6 +262,42 @@ class QuestionsTest {
         .hasMessageContaining("Give more of its columns");
     assertThat(fleet.why(idle, "idle", Map.of("depot", "d000", "hour", HOUR)).verdict())
         .isEqualTo(Verdict.REFUTED);
+  }
+
+  @Test
+  void aTimeThatIsComputedFromATickFindsThatTick() {
+    String source =
+        """
+        .decl idle(depot: symbol, since: time)
+        .output idle
+        idle(d, w - 1h) :- region(d, _), tick(1h, w), !{ scan{depot: d, at: t}, w - 1h <= t, t <= w }.
+        """;
+    Deployment idle = fleet.deploy("idle", source, StartPoint.BEGINNING);
+    scan("P", "d000", 7 * HOUR + 1, "arrive");
+    fleet.closeAll(10, ALL);
+
+    LongFunction<Verdict> verdict =
+        since -> fleet.why(idle, "idle", Map.of("depot", "d000", "since", since)).verdict();
+    assertThat(verdict.apply(5 * HOUR)).isEqualTo(Verdict.WAITING);
+    assertThat(verdict.apply(7 * HOUR)).isEqualTo(Verdict.REFUTED);
+    assertThat(verdict.apply(5 * HOUR + 1)).isEqualTo(Verdict.NO_CANDIDATE);
+  }
+
+  @Test
+  void theNextTickDoesNotSpeakForLaterOnesThoughTheRowHasAnotherTime() {
+    String source =
+        """
+        .decl paused(parcel: symbol, at: time)
+        .output paused
+        paused(p, t) :- scan{parcel: p, at: t, status: "arrive"}, tick(1h, w), t < w,
+                        !{ scan{parcel: p, at: u}, w - 1h < u, u <= w }.
+        """;
+    Deployment paused = fleet.deploy("paused", source, StartPoint.BEGINNING);
+    scan("P", "d000", 1, "arrive");
+    fleet.closeAll(10, ALL);
+
+    assertThatThrownBy(() -> fleet.why(paused, "paused", Map.of("parcel", "P", "at", 1L)))
+        .hasMessageContaining("too many ticks");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.why;
 
+import java.util.function.Function;
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
@@ -66,7 +68,7 @@ final class TickArithmetic {
         Term time = atom.arguments().getFirst();
         if (time instanceof Term.Variable variable
             && !Variables.bound(rest, Set.of()).contains(variable)) {
-          rest.add(range(variable, tick.period(), future));
+          rest.add(range(variable, tick.period(), future, subject.needs().upperBounds(body)));
         } else {
           rest.addAll(tests(time, tick.period(), future));
         }
@@ -75,10 +77,18 @@ final class TickArithmetic {
     return rest;
   }
 
-  private Literal range(Term.Variable time, long period, boolean future) {
-    long from = Math.ceilDiv(first, period);
-    long to = Math.floorDiv(horizon, period) + (future ? 2 : 1);
-    leavesOutLater |= future;
+  /** A row that has {@code w - 1h} in a column fixes its tick as well as one that has {@code w}. */
+  private Literal range(
+      Term.Variable time, long period, boolean future, Function<Linear, List<Linear>> above) {
+    long least = -leastConstant(above.apply(Linear.of(time).times(-1)));
+    long most = leastConstant(above.apply(Linear.of(time)));
+    long from = Math.ceilDiv(Math.max(first, Math.min(least, LAST_CLOCK)), period);
+    long end = Math.floorDiv(Math.min(most, LAST_CLOCK), period) + 1;
+    long next = Math.floorDiv(horizon, period) + (future ? 2 : 1);
+    long to = future && most < LAST_CLOCK && end - from <= MAX_TICKS ? end : Math.min(end, next);
+    // If the first tick that the body allows is still further off, that one stands for the rest.
+    to = future && to < end ? Math.max(to, from + 1) : to;
+    leavesOutLater |= future && to < end;
     truncated |= to - from > MAX_TICKS;
     return new Literal.Range(
         time,
@@ -86,6 +96,14 @@ final class TickArithmetic {
         new Term.Numeric(Math.max(from, to) * period, time.type()),
         Optional.of(new Term.Numeric(period, time.type())),
         Span.NOWHERE);
+  }
+
+  private static long leastConstant(List<Linear> bounds) {
+    return bounds.stream()
+        .filter(Linear::isConstant)
+        .mapToLong(Linear::constant)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private List<Literal> tests(Term time, long period, boolean future) {

@@ -164,7 +164,7 @@ public final class Why {
         if (answers.isEmpty()) {
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
           Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
-          if (isRuledOut(absent) && ticks.leavesOutLaterTicks() && !namesATime(row)) {
+          if (isRuledOut(absent) && ticks.leavesOutLaterTicks()) {
             throw tooMany("ticks");
           }
           return absent;
