@@ -11,11 +11,13 @@ import dev.tallymark.seal.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The candidates of one way to derive a row, and what has become of each.
@@ -37,7 +39,13 @@ final class Candidates {
       Map<Variable, Term> key,
       List<Literal.Negation> witnessed,
       boolean failed,
-      Set<AwaitedCloses.Close> awaits) {}
+      Set<AwaitedCloses.Close> awaits) {
+    Fate withValues(UnaryOperator<Term> valueOf) {
+      var values = new LinkedHashMap<>(key);
+      values.replaceAll((_, value) -> valueOf.apply(value));
+      return new Fate(rule, phase, values, witnessed, failed, awaits);
+    }
+  }
 
   private final Rule rule;
   private final List<PhaseRows> phases = new ArrayList<>();
