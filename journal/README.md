@@ -195,6 +195,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
+- [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
+- [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
 - [Waits that were too short](waits-that-were-too-short.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)

@@ -10,3 +10,7 @@ A row that could not be split into its columns again has each value quoted, as R
 **Test.** `WholePowerTest`, and two cases in `EvalCommandTest`.
 
 **Cost.** A running program's powers beyond 2^53 change with the upgrade, and `0 ^ -1` no longer has a value. `eval` copies each line once more, and its `.input` does not undo the quoting.
+
+## Attempts to break it
+
+We read the functors, the folds, and the reading and writing of files, and found no value that changes. About 800 random programs were judged on clocks from before 1970, also with a start or an end, and passed.

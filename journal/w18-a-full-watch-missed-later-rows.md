@@ -16,4 +16,5 @@ so the simulator's few facts take the paths of millions.
 
 ## Attempts to break it
 
-The differential comparison ran once at the small limits, with 51,695 facts and 82 programs, and passed. No case was aimed at this fix alone.
+The differential comparison ran once at the small limits, with 51,695 facts and 82 programs, and passed. Later, about 7,000 trials ran edited and unusual programs on arrangements whose watches, segments and batches had as little as one row, beside plain engines. None differed.
+We read the watches, the shared refutations, the cache of lookups, the counters and the skipping of history again, and found nothing. Nothing ran at the real sizes.

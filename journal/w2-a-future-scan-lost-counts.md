@@ -13,4 +13,5 @@ A depot whose rows all came after the move had no partition, so nothing fell due
 
 ## Attempts to break it
 
-The differential comparison ran once at the small limits, with 51,695 facts and 82 programs, and passed. No case was aimed at this fix alone.
+The differential comparison ran once at the small limits, with 51,695 facts and 82 programs, and passed. Later, 3,324 trials ran edited variants of every folded count and of the steps that are recomputed by key, two programs to a twin, beside plain engines.
+In half of them a fifth of the facts came long before their time, and the twin saved itself and crashed. None differed.

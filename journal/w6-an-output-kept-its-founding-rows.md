@@ -9,3 +9,7 @@
 **Test.** `LaterTableTest`, and its mutant.
 
 **Cost.** None. Wrong rows that were already given stay in their answer log until the program is added again.
+
+## Attempts to break it
+
+The 30 seeds that [attacked W7](w7-a-constant-cycle-was-derived-late.md) had a static relation as an output in an eighth of their programs, and passed. No more was tried.

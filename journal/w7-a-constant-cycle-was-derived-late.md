@@ -12,3 +12,8 @@ They are saved where they were, so restored rows now look for their depots only 
 **Test.** `ConstantCycleTest`, and its mutants.
 
 **Cost.** Such a relation is always kept whole. Older checkpoints are still read.
+
+## Attempts to break it
+
+Six constant cycles, through negations, counts, sums and a state, were read in 21 ways: in filters at the depots, in groups of depots, as deadlines, beneath folded counts and in recursions.
+About 80 such programs kept every promise against the oracle, also with a start or an end, and so did 30 seeds of the simulator that deployed only those.

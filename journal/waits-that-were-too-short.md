@@ -13,5 +13,8 @@ We attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md
 
 **Test.** `ComputedWaitsTest`, one case in `EndTest` and one in `StartTest`, with a mutant for each. `UnusualProgramsTest` runs both generators.
 
+**Tried besides.** With the fixes, about 7,000 programs of these generators kept every promise against the oracle, most of them also with a start, an end and a split, and some 2,000 with blinded parcels.
+So did 150 seeds of the simulator that deployed them. Two blinded programs that compute `min(p, p)` or `max(c, i)` of parcels were accepted for one layout or start, and refused for another.
+
 **Cost.** A recursion whose waits keep growing and may have no value can now be refused as `unbounded-need`. `explain` may name a variable by another that it equals.
 A plan that an earlier build stored keeps its waits until the program is replaced or added again.

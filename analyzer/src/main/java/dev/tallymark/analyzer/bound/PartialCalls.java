@@ -36,7 +36,7 @@ public final class PartialCalls {
         : Linear.of(Linear.call(Functor.WAIT_TIME, term));
   }
 
-  private static Set<Term> in(List<Linear> times) {
+  public static Set<Term> in(List<Linear> times) {
     var calls = new HashSet<Term>();
     times.forEach(time -> collect(time, calls));
     return calls;

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.need;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.tallymark.analyzer.bound.Bounds;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
@@ -32,6 +34,10 @@ final class Context {
   private final List<Inequality> inequalities = new ArrayList<>();
   private final Definitions definitions;
   private final Bounds bounds;
+
+  /** For the terms that have a value just where these calls have. */
+  private final Map<Set<Term>, Bounds> boundsGiven = new HashMap<>();
+
   private boolean possible = true;
 
   Context(InvariantTable table, List<Literal> body, Set<Variable> known, ValueRanges ranges) {
@@ -61,7 +67,9 @@ final class Context {
   /** Terms over the known variables that are each at least this one. */
   List<Linear> above(Linear term) {
     // Bounds takes a term that it is asked about to have a value, and would go on believing that.
-    return (PartialCalls.areIn(term) ? newBounds() : bounds).above(term);
+    Set<Term> partial = PartialCalls.in(List.of(term));
+    return (partial.isEmpty() ? bounds : boundsGiven.computeIfAbsent(partial, _ -> newBounds()))
+        .above(term);
   }
 
   Owner lift(Owner owner) {

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.Plans;
@@ -108,6 +109,23 @@ class LookBackTest {
     return compiled.analysis().program().rules().stream()
         .map(rule -> Printer.print(rule).replace(Long.toString(START), "START"))
         .toList();
+  }
+
+  /** A fleet allows a program with a start three times the budget of its draft. */
+  @Test
+  void aSmallProgramWhoseWindowMayHaveNoEndCanBeGivenAStart() {
+    String first =
+        """
+        .decl still, first(p: symbol, t: time, n: number, x: time)
+        still(p, t, n, x) :- scan{parcel: p, at: t, due: x}, n = to_number(x), !packed{item: p, at: t}.
+        first(p, t, n, m) :- still(p, t, n, _),
+            m = min bucket(u + 1, 3) : { still(p, u, _, _), u < t + 4 / n, t - 2 < u }.
+        .decl out(p: symbol, t: time, n: number) .output out
+        out(p, t, n) :- first(p, t, n, _).
+        """;
+
+    assertThat(new CompileBudget(3 * CompileBudget.STEPS, () -> {}).attempt(() -> compile(first)))
+        .isPresent();
   }
 
   /** The bound on `u` holds only because `u - t` cannot overflow. */

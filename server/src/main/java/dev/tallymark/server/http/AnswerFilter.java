@@ -86,7 +86,7 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
     return conditions.stream().allMatch(condition -> condition.holds(row));
   }
 
-  private static Condition condition(Relation relation, String text) {
+  static Condition condition(Relation relation, String text) {
     Matcher parts = CONDITION.matcher(text);
     if (!parts.matches()) {
       throw new Problem(
@@ -98,7 +98,7 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         position, parts.group(2), RowValues.parse(column, json(column.type(), parts.group(3))));
   }
 
-  /** In a query, an offset's plus sign has often been read as a space. */
+  /** In a query, the plus sign of an offset or an exponent has often been read as a space. */
   private static JsonNode json(Type type, String text) {
     if (type == Type.SYMBOL) {
       return Json.tree(text);
@@ -107,8 +107,8 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
       return Json.tree(new BigInteger(text));
     }
     return Json.tree(
-        text.matches("-?\\d{1,30}(\\.\\d{1,30})?([eE]-?\\d{1,3})?")
-            ? new BigDecimal(text)
+        text.matches("-?\\d{1,30}(\\.\\d{1,30})?([eE][-+ ]?\\d{1,3})?")
+            ? new BigDecimal(text.replace(' ', '+'))
             : text.replace(' ', '+'));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -28,7 +29,7 @@ final class VerdictProbe {
   private static final int MAX_DEPTH = 5;
 
   private final Subject subject;
-  private final String answers;
+  private final List<String> answers = new ArrayList<>();
   private final List<Rule> alternatives = new ArrayList<>();
   private final List<Candidates> candidates = new ArrayList<>();
   private final ProbeProgram probe;
@@ -42,7 +43,9 @@ final class VerdictProbe {
     var given = new ArrayList<Literal>();
     row.forEach((column, value) -> given.add(Literals.equal(columns.get(column), value)));
     probe = new ProbeProgram(subject);
-    answers = probe.output(columns, Subject.join(List.of(asked), given));
+    for (List<Literal> body : sourcesOf(asked)) {
+      answers.add(probe.output(columns, Subject.join(body, given)));
+    }
     for (Rule rule : subject.rules(relation)) {
       for (List<Literal> body : unfolded(instance(rule, asked), Set.of(relation))) {
         alternatives.add(Subject.unified(new Rule(asked, Subject.join(body, given), rule.span())));
@@ -55,20 +58,39 @@ final class VerdictProbe {
     program = probe.build();
   }
 
+  /**
+   * An output may have tokens from one rule and open values from another, but nothing may read it
+   * then. So where no rule reads it, each of its rules is asked by itself.
+   */
+  private List<List<Literal>> sourcesOf(Literal.Atom asked) {
+    List<Rule> rules = subject.rules(asked.relation());
+    boolean isRead =
+        subject.program().rules().stream()
+            .flatMap(rule -> Literals.atoms(rule.body()).stream())
+            .anyMatch(atom -> atom.relation().equals(asked.relation()));
+    return rules.size() < 2 || isRead || !BlindedColumns.anyIn(subject.program().schema())
+        ? List.of(List.of(asked))
+        : rules.stream().map(rule -> instance(rule, asked)).toList();
+  }
+
   Program program() {
     return program;
   }
 
   boolean isDerived(ProbeRows rows) {
-    return rows.count(answers) > 0;
+    return answers.stream().anyMatch(output -> rows.count(output) > 0);
   }
 
   long stamp(ProbeRows rows) {
-    return rows.stamp(answers);
+    return answers.stream().mapToLong(rows::stamp).max().orElseThrow();
   }
 
   List<List<Term>> answers(ProbeRows rows) {
-    return rows.of(answers);
+    return answers.stream()
+        .flatMap(output -> rows.of(output).stream())
+        .distinct()
+        .sorted(ProbeRows.ORDER)
+        .toList();
   }
 
   boolean canJudgeByTokens(ProbeRows rows) {

@@ -1,0 +1,28 @@
+package dev.tallymark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Type;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AnswerFilterTest {
+  private static final Relation WEIGHTS =
+      new Relation(
+          "weights",
+          List.of(new Column("grams", Type.FLOAT, Column.Role.PLAIN)),
+          new Relation.Derived(),
+          Span.NOWHERE);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.3e18", "2.3e+18", "2.3E 18"})
+  void anExponentMayHaveAPlusSign(String written) {
+    List<Object> row = List.of(Double.doubleToLongBits(2.3e18));
+
+    assertThat(AnswerFilter.condition(WEIGHTS, "grams=" + written).holds(row)).isTrue();
+  }
+}
