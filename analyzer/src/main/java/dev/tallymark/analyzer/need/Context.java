@@ -1,7 +1,5 @@
 package dev.tallymark.analyzer.need;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tallymark.analyzer.bound.Bounds;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
@@ -14,7 +12,9 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 

@@ -2,7 +2,6 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.Plans;
@@ -10,6 +9,7 @@ import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;

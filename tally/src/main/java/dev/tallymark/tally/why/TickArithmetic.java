@@ -1,6 +1,5 @@
 package dev.tallymark.tally.why;
 
-import java.util.function.Function;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Spells ticks as arithmetic. A probe often leaves out the negation that a tick was written for,

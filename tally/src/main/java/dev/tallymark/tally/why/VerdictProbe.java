@@ -1,7 +1,7 @@
 package dev.tallymark.tally.why;
 
-import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
