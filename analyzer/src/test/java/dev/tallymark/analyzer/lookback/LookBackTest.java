@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
@@ -108,6 +109,23 @@ class LookBackTest {
     return compiled.analysis().program().rules().stream()
         .map(rule -> Printer.print(rule).replace(Long.toString(START), "START"))
         .toList();
+  }
+
+  /** A fleet allows a program with a start three times the budget of its draft. */
+  @Test
+  void aSmallProgramWhoseWindowMayHaveNoEndCanBeGivenAStart() {
+    String first =
+        """
+        .decl still, first(p: symbol, t: time, n: number, x: time)
+        still(p, t, n, x) :- scan{parcel: p, at: t, due: x}, n = to_number(x), !packed{item: p, at: t}.
+        first(p, t, n, m) :- still(p, t, n, _),
+            m = min bucket(u + 1, 3) : { still(p, u, _, _), u < t + 4 / n, t - 2 < u }.
+        .decl out(p: symbol, t: time, n: number) .output out
+        out(p, t, n) :- first(p, t, n, _).
+        """;
+
+    assertThat(new CompileBudget(3 * CompileBudget.STEPS, () -> {}).attempt(() -> compile(first)))
+        .isPresent();
   }
 
   /** The bound on `u` holds only because `u - t` cannot overflow. */
