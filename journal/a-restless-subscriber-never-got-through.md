@@ -6,6 +6,8 @@
 
 **Fix.** A cursor also keeps its places in up to eight other logs, until the subscriber has come to the end of one. Back at a node, it goes on from its place there.
 
+That does not make those two scenarios pass with such subscribers. They read about 500 answers on each connection, and must still get the whole burst from one node, which takes longer than the scenarios allow. Both pass with subscribers that move three times in a burst.
+
 **Test.** `RestlessSubscriberTest`, and its mutant.
 
 **Cost.** Such a cursor is up to 200 characters longer. The places are at its end, where an older build ignores them. The subscriber may still get each answer of the burst once from each node.

@@ -4,8 +4,8 @@
 
 **Cause.** Such a program was given no more turns, and only a program at rest can be saved.
 
-**Fix.** It gets turns again once a checkpoint has waited 10 s for it. The answers that the queue has no room for stay with the `Notary`, which weighs them, packs them and saves them.
+**Fix.** It gets turns again once a checkpoint has waited 10 s for it, and none of its answers has been disclosed for as long. The answers that the queue has no room for stay with the `Notary`, which weighs them, packs them and saves them.
 
 **Test.** `LesserPromisesTest`, and `WaitingDisclosuresTest` for the answers and their progress, also across a restart.
 
-**Cost.** Those answers count as the program's state, so a very long outage of the catalog can use up its room. So can a backfill that derives answers much faster than they are disclosed.
+**Cost.** Those answers count as the program's state, so a very long outage of the catalog can use up its room.

@@ -7,6 +7,8 @@ We counted 8.8 million steps for the heavy ones against 0.8 million for the ligh
 
 **Fix.** Programs that take at most 32 steps for each tuple catch up in a round of their own. It gets as much as the quick programs get that have been busy for over 100,000 steps. While only such busy programs are awake, backfills get half of the time.
 
+Afterwards, on a still busier machine, they took 37 s alone and 49 s beside the counts, with no such stretch. Each figure is of one run.
+
 **Test.** `RunQueueTest`. The share of the backfills goes by real time, and has no test.
 
 **Cost.** A live program that needs over 100,000 steps for one close can take twice as long for the rest of them while another catches up.

@@ -9,3 +9,7 @@
 **Test.** `CostlyEntryTest`.
 
 **Cost.** Nothing.
+
+## Attempts to break it
+
+This was only read. Each other way out of `LogReader.fill` waits for credit, new terms or a new entry, and we found none that needs a turn which nobody asks for.

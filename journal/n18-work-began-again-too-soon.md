@@ -9,3 +9,7 @@
 **Test.** `SlowLineTest` has all three. Two new squeezes space looks at cohorts, and the other budgets of time, as on a thousand depots.
 
 **Cost.** A change of the catalog that follows a deploy can wait for the slowest depot: for two round trips, for 3 s if it has just fallen silent, and for 20 s at most.
+
+## Attempts to break it
+
+This was only read. A twin stops following the catalog only after an order that a change of programs or arrangements has caused, so the ends of passes cannot keep it from following.

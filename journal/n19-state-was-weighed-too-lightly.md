@@ -14,3 +14,10 @@ A large table no longer admits rows in batches if each searches for its depots, 
 **Test.** `TrueWeightTest`, `ArrangedWeightTest` and `LargeGroupTest`.
 
 **Cost.** The same state weighs somewhat more, so it spills sooner. Needs are packed from a table's 256th row on, and not its 8,192nd.
+
+## Attempts to break it
+
+We compared the weight of eleven programs with the heap that they took, at 200,000 facts: counts, medians, sliding windows, groups of depots, states and long strings. While they grew, the heap was at most 8% more.
+
+Once a close had let them forget their rows, it was up to four times their weight. An engine keeps many of the pages that it has emptied, and those counted only if some of its pages were on disk. So at a depot, programs that grew and shrank in turn could fill the heap.
+Such pages now count, beyond 2 MiB for each program (`KennelTest`). That leaves the other programs of a depot less room than before, though no less than they really had.

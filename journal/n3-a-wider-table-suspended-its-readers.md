@@ -9,3 +9,7 @@
 **Test.** `LaterTableTest`, and its mutant.
 
 **Cost.** One row of each static relation is decoded when an engine is made.
+
+## Attempts to break it
+
+This was only read. The engine, a depot's guards and the estimate all cut a table by its first row, and every row of one table has the same columns. We found no other reader of a later table.

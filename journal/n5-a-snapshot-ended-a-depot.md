@@ -9,3 +9,7 @@
 **Test.** `SnapshotSpoolTest`, and `LargeStateExpiryTest` for the way there and back.
 
 **Cost.** A state of over 256 KiB is written to the disk once more. The log has the same form.
+
+## Attempts to break it
+
+This was only read. A snapshot that is given up leaves pieces on the disk until the next one, and a program that goes meanwhile leaves no last piece in the log. We found no way for two snapshots to mix.

@@ -16,3 +16,7 @@ The known bug in `NeedlessSuspensionTest` blamed each program for ever, so that 
 
 **Not mended.** If the look-back of both programs has expired, or a site is written off, each twin has the only state of one program, and the two checkpoints would have to be merged.
 They differ in their arrangements and in their places in other shards' outboxes, so we did not build that. Nothing is lost, and each program goes on at one twin. `NeedlessSuspensionTest` has this as a known bug.
+
+## Attempts to break it
+
+`spill --seed 42` and `backlog --seed 51` ran once more, and suspended nothing. The relatives that were found are the symbols of forgotten rows (see N2) and the twins after expiry, above.

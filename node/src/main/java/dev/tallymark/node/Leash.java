@@ -50,6 +50,9 @@ public final class Leash {
 
   private static final long OUTPUT_SAVED_PER_BYTE = 2;
 
+  /** About what the last pages of its tables leave free. */
+  private static final long PARTLY_FILLED_BYTES = 2 << 20;
+
   private static final long STRAIN_MILLIS = 5_000;
   private static final long STRAIN_WORK = 100_000_000;
   private static final long FLOOD_BYTES = 256 << 10;
@@ -231,7 +234,11 @@ public final class Leash {
     stateBytes = bytes;
     room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
-    long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
+    // An engine keeps many of the pages that it has emptied, and its size leaves those out.
+    long onHeap =
+        onDisk == 0
+            ? Math.max(bytes, room.heapBytes() - PARTLY_FILLED_BYTES)
+            : room.heapBytes() + unpaged.getAsLong();
     kennel.weigh(
         this, onHeap, onDisk, bytes - explainedBytes, Math.max(0, onHeap + onDisk - bytes));
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();

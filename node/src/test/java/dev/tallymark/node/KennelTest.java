@@ -1,4 +1,5 @@
 package dev.tallymark.node;
+import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,6 +132,22 @@ class KennelTest {
     leash().weigh(5 * MIB - 100);
     assertThat(kennel.admits(5 * MIB)).isFalse();
     assertThat(kennel.admits(MIB / 8)).isTrue();
+  }
+
+  @Test
+  void pagesThatAProgramHasEmptiedStillCount() {
+    Leash shrunk = leash();
+    shrunk.fed(MIB);
+    for (long taken = 0; taken < 60 * MIB; taken += Pages.pageBytes()) {
+      var _ = shrunk.pages().take();
+    }
+    shrunk.weigh(60 * MIB);
+    shrunk.weigh(10 * MIB);
+    assertThat(shrunk.stopped()).isEmpty();
+
+    Leash next = honest(50);
+    assertThat(shrunk.stopped()).isPresent();
+    assertThat(next.stopped()).isEmpty();
   }
 
   private Leash honest(long mebibytes) {

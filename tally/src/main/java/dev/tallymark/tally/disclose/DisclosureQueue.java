@@ -1,4 +1,5 @@
 package dev.tallymark.tally.disclose;
+import dev.tallymark.node.Clock;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Host;
@@ -41,6 +42,7 @@ public final class DisclosureQueue {
   private static final long MAX_ASKED_BYTES = 16 * BATCH_BYTES;
   private static final long MAX_BYTES_PER_PROGRAM = 16 * BATCH_BYTES;
   private static final long MAX_BYTES = 8 * MAX_BYTES_PER_PROGRAM;
+  private static final long STUCK_MILLIS = 10_000;
   private static final int OVERHEAD_BYTES = 96;
 
   private static final class AnswerBatch {
@@ -56,7 +58,11 @@ public final class DisclosureQueue {
     final List<AnswerBatch> asked = new ArrayList<>();
     long bytes;
 
-    ProgramQueue(Deployment program) {
+    /** When it was made, or last had answers disclosed. */
+    long movedAt;
+
+    ProgramQueue(Deployment program, long now) {
+      movedAt = now;
       this.program = program;
     }
 
@@ -67,6 +73,7 @@ public final class DisclosureQueue {
 
   private final DisclosureClient client;
   private final Owner owner;
+  private final Clock clock;
   private final Map<Long, ProgramQueue> queues = new TreeMap<>();
 
   /** The programs that have something to ask for, in the order of their turns. */
@@ -77,6 +84,7 @@ public final class DisclosureQueue {
 
   public DisclosureQueue(Host host, LaneShard twin, Owner owner) {
     this.owner = owner;
+    clock = host.clock();
     client = new DisclosureClient(host, twin);
   }
 
@@ -95,7 +103,7 @@ public final class DisclosureQueue {
 
   /** {@code progress} is the most that its program may report while the answer waits. */
   public void add(Deployment program, Item.Derived answer, long progress) {
-    ProgramQueue queue = queues.computeIfAbsent(program.id(), _ -> new ProgramQueue(program));
+    ProgramQueue queue = queues.computeIfAbsent(program.id(), _ -> new ProgramQueue(program, clock.steadyMillis()));
     if (queue.unasked.isEmpty() || queue.unasked.getLast().bytes >= BATCH_BYTES) {
       queue.unasked.add(new AnswerBatch());
       turns.add(queue);
@@ -126,6 +134,12 @@ public final class DisclosureQueue {
     return bytes >= MAX_BYTES_PER_PROGRAM
         && queues.get(program) instanceof ProgramQueue queue
         && (queue.bytes >= MAX_BYTES_PER_PROGRAM || bytes >= MAX_BYTES);
+  }
+
+  /** Whether answers of the program wait here, and none has been disclosed for a good while. */
+  public boolean isStuckFor(long program) {
+    return queues.get(program) instanceof ProgramQueue queue
+        && clock.steadyMillis() - queue.movedAt > STUCK_MILLIS;
   }
 
   /** The most progress that may be reported, for the programs that have answers here. */
@@ -205,6 +219,7 @@ public final class DisclosureQueue {
       owner.disclosed(
           new Item.Derived(answer.program(), answer.stage(), answer.send(), tuple), batch.progress);
     }
+    queue.movedAt = clock.steadyMillis();
     queue.asked.remove(batch);
     askedBytes -= batch.bytes;
     queue.bytes -= batch.bytes;
