@@ -1,9 +1,9 @@
 package dev.tallymark.node;
-import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Pages;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Quotas;

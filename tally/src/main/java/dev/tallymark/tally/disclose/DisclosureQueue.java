@@ -1,7 +1,7 @@
 package dev.tallymark.tally.disclose;
-import dev.tallymark.node.Clock;
 
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -103,7 +103,8 @@ public final class DisclosureQueue {
 
   /** {@code progress} is the most that its program may report while the answer waits. */
   public void add(Deployment program, Item.Derived answer, long progress) {
-    ProgramQueue queue = queues.computeIfAbsent(program.id(), _ -> new ProgramQueue(program, clock.steadyMillis()));
+    ProgramQueue queue =
+        queues.computeIfAbsent(program.id(), _ -> new ProgramQueue(program, clock.steadyMillis()));
     if (queue.unasked.isEmpty() || queue.unasked.getLast().bytes >= BATCH_BYTES) {
       queue.unasked.add(new AnswerBatch());
       turns.add(queue);

@@ -451,7 +451,8 @@ public final class Twin {
 
   /** Only a program at rest can be saved, so one that is stuck goes on for a checkpoint (I6). */
   private boolean awaitsDisclosure(long program) {
-    return undisclosed.isFullFor(program) && !(undisclosed.isStuckFor(program) && checkpoints.isHeldUpBy(program));
+    return undisclosed.isFullFor(program)
+        && !(undisclosed.isStuckFor(program) && checkpoints.isHeldUpBy(program));
   }
 
   private static long restAfterCut(long millis) {
