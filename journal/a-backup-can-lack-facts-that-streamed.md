@@ -1,12 +1,16 @@
-# A backup can lack facts that streamed ahead of their seal (open)
+# A backup could lack facts that streamed ahead of their seal
 
-**How it shows.** In the simulator's seed 10000290 an answer streamed from a site's facts, and the site lost both disks 52 ms later. It was restored from a backup without those facts, passed [the check](d7-a-restored-site-acknowledged-facts.md), and served.
-The answer was true of what had been acknowledged. But a twin keeps such tuples, while its sibling, or a later program, may not have them. So later answers can contradict each other, and none has a label.
+**How it showed.** In the simulator's seed 10000290 an answer streamed from a site's facts, and the site lost both disks 52 ms later. It was restored from a backup without those facts, passed [the check](d7-a-restored-site-acknowledged-facts.md), and served.
+A twin keeps such tuples, while its sibling, or a later program, may not have them. So later answers could contradict each other, and none had a label.
 
-**The cause.** Only a seal names a point of the log, and without closes one comes at most every 2 s. So the backup must have all that was sealed, and lack only what came in the site's last two seconds, or whose seals were lost on the way.
+**Cause.** Only a seal named a point of the log, and without closes one comes at most every 2 s.
 
-**What we considered.** A twin could report that it has had tuples beyond its last seal. But it cannot tell whether the backup has their facts, so whole backups would be refused, and their sites written off.
-A seal before each batch would multiply the seals by the rate of facts (I6). The fix is a point of the log in each message of a flow, which the twin makes durable before it passes on what follows, as it does for closes.
-That changes the flows' messages, which are shared between twins and read by older builds, and adds a sync to each streamed answer. It was not built.
+**Fix.** Each message of tuples from a depot now ends with the point at which its committed log ended when it was sent. The twin gives that to `FurthestPoints`, which makes it durable before anything leaves the twin, as it does for closes,
+and writes it before any checkpoint. The point is outside the body, so twins still share that, and older builds ignore it.
 
-**The test.** `LostSiteEdgesTest`, marked as a known bug. The simulator's drills now let a site outlive its backup by 2.5 s, so they meet this only where seals are lost.
+**Test.** `LostSiteEdgesTest`, also with a power cut at every tally node, and two mutants. The simulator's drills no longer let a site outlive its backup by 2.5 s.
+
+**Cost.** About 12 bytes in each such message. A streamed answer waits for one more sync of its twin's disk, which it shares with all that came meanwhile. We did not measure that.
+The point may lie beyond the facts that the message follows from, so a backup that lacks only those later entries is refused too, as it would have been after the next seal.
+
+**Limits.** Only the nodes that heard the message know its point. A restore is not found out if each of them has since lost its disk or its twin, or if the depot still ran an older build.

@@ -27,3 +27,6 @@ If the voters go back to the same old disks a second time, both skips end at one
 `ReusedIdTest.aSecondStartFromTheSameOldDiskHealsByItselfToo` shows it. It costs two optional fields in `Have`. A depot could lie, so it is believed only in a fleet that has had a gap, and once an hour for each node or program.
 
 A program whose first facts have expired cannot be evaluated afresh, nor can any after a write-off without loss. The node's health then names it, and the operator decides.
+
+## Attempts to break it
+`ForkRepair` was read for loops and for skips in a fleet that has lost nothing, and none was found.

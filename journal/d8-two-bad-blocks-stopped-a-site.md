@@ -22,4 +22,9 @@ The member takes entries until no node of the site has another, and the result c
 Facts at the very end that neither disk can give, and that no tally node had heard of, are then lost. That is why it needs consent.
 
 Eight more mixtures of damage were tried on real processes, with the spare wiped. Seven healed alone. In the eighth, one member had a wrong bit in the footer of its largest table file, and the other in the middle of its own, and the site stayed stopped.
-Without its footer RocksDB reads nothing of a file, so the other's bad block has no second copy. Reading such a file would take a parser of our own for its blocks and their checksums, which was not built. `DamagedDirectoryTest.aWrongBitInATablesFooterCostsNothing` is the known bug.
+Without its footer RocksDB reads nothing of a file, so the other's bad block has no second copy.
+
+`TableBlocks` now finds the blocks of a damaged table file by their shape, compressed or not, with no footer and no index. It cannot verify their checksums, which depend on the footer.
+So only entries of the log are taken from them, and only where the chain of digests proves each. That also saves the intact entries of a bad block that is not compressed.
+`DamagedDirectoryTest` has a bad footer, a lost end with a lost sector, and random damage, and `MendingTest` has an entry that is proved and one that is not.
+It costs one more reading of a damaged store, when an entry is first missed, with one file at a time outside the heap. Where the log ended is still believed only under a checksum.

@@ -25,3 +25,14 @@ apart (`RestoredBackup`). If its version lies in a gap, `LostChanges` works out 
 
 **Limits.** Lost replacements, tables, caps and settings of the retention are only named in the node's log, since the fleet has given final answers without them. So is a lost program that reads such a table.
 A leap that an earlier build made has left no gap.
+A token that was revoked, or a program that was removed, after the backup was taken and before the disks were lost, comes back if no node had heard of that, as with any backup.
+So does a lost program that somebody added by hand and removed again before the restore.
+
+**Attempts to break it.** Two faults were found by reading, and fixed.
+
+- A merge that was interrupted, by a power cut or a lost reply, later added again a token or a program that had been taken away meanwhile. A merge now begins with a new change, `BeginMerge`.
+  Until it ends, the gap notes up to 4,096 revocations and removals, and the node looks at those before each step (`CatalogBackupTest`).
+- If the voters had gone back twice, a backup from between the two could lie in a gap without sharing the history before it. The merge then removed programs and revoked tokens that the backup had never had, and issued revoked ones again.
+  It now compares the gaps of both histories, and takes away only what is older than their first parting (`LostChangesTest`).
+
+A program whose first version still owed answers was recovered, and each version gave those of its own time (`RecoveredVersionsTest`).

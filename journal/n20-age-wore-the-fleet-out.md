@@ -31,3 +31,5 @@ Once a history passes 64 KiB, each ended source is now an item of its own, on di
 
 **One thing is open.** A node with an empty disk gets the whole catalog in one message, and may get it from every tally node and from its partner at once.
 With 7 MB of programs, that ended a depot node with 64 MiB of heap, and not one with 128. A fix needs news that comes in pages, which was not tried. `ManyTablesTest.aDepotWithAnEmptyDiskIsSentALargeCatalogInPages` shows it.
+
+**Attempts to break it.** `SourceItems` was read against a version's number that is used again, a program that is removed and added again, a disk of an earlier build, and a depot that is upgraded in between. Nothing was found.

@@ -106,6 +106,7 @@ final class Forms {
       case Change.EndRuns c -> writeIds(c.ids(), out.octet(103));
       case Change.ShrinkTables c -> out.octet(120).list(c.smaller(), StaticTable::write);
       case Change.SkipVersions c -> out.octet(121).natural(c.after());
+      case Change.BeginMerge c -> out.octet(147).natural(c.backup());
       case Change.NarrowGap c -> c.gap().write(out.octet(140));
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
@@ -220,6 +221,7 @@ final class Forms {
       case 103 -> new Change.EndRuns(readIds(in));
       case 120 -> new Change.ShrinkTables(List.copyOf(in.list(StaticTable::read)));
       case 121 -> new Change.SkipVersions(in.natural());
+      case 147 -> new Change.BeginMerge(in.natural());
       case 140 -> new Change.NarrowGap(VersionGap.read(in));
       case 51 -> new Change.EndPreviousRun(in.natural());
       case 80 -> new Change.RecordBlindingKey(in.fixed());

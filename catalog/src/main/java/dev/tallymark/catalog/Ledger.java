@@ -1,5 +1,6 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.fleet.LostChanges;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
@@ -112,6 +113,7 @@ final class Ledger {
             : Transition.withHistoryCounted(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
+      fleet = LostChanges.notingWhatIsUndone(before, inner, fleet);
       switch (inner) {
         case Change.RemoveProgram(long id) ->
             before.programs().values().stream()

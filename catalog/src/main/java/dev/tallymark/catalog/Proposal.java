@@ -50,6 +50,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.EndRuns _,
           Change.ShrinkTables _,
           Change.SkipVersions _,
+          Change.BeginMerge _,
           Change.NarrowGap _,
           Change.CreateLog _,
           Change.ChangePair _,
@@ -74,6 +75,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
     return inner instanceof Change.ChargeGuesses
             || inner instanceof Change.ShrinkTables
             || inner instanceof Change.SkipVersions
+            || inner instanceof Change.BeginMerge
             || inner instanceof Change.NarrowGap
             || inner instanceof Change.ReportCloses
             || inner instanceof Change.ReportPause

@@ -73,16 +73,25 @@ final class RestoredBackup {
   }
 
   private void propose(LostChanges lost, List<Change> changes, int next) {
+    Fleet fleet = catalog.current();
     if (next == changes.size()) {
-      report(lost.differencesFrom(catalog.current()));
+      report(lost.differencesFrom(fleet));
       forget();
+      return;
+    }
+    if (lost.isOutOfDateIn(fleet)) {
+      compareLater();
+      return;
+    }
+    if (lost.wouldUndoARemoval(changes.get(next), fleet)) {
+      host.clock().after(0, () -> propose(lost, changes, next + 1));
       return;
     }
     catalog.propose(
         changes.get(next),
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {
-            host.clock().after(RETRY_MILLIS, () -> propose(lost, changes, next));
+            compareLater(); // it may have been made, and undone since
           } else {
             propose(lost, changes, next + 1);
           }

@@ -94,6 +94,11 @@ public final class FakeDisk {
 
   /** Keeps what it has now as a damaged store, in which these keys cannot be read. */
   public void keepAsDamaged(Predicate<byte[]> unreadable) {
+    keepAsDamaged(unreadable, _ -> List.of());
+  }
+
+  /** The same, where something can be made out of a value without its checksum. */
+  public void keepAsDamaged(Predicate<byte[]> unreadable, Function<byte[], List<byte[]>> madeOut) {
     var kept = new TreeMap<>(items);
     int number = damagedStores.size();
     damagedStores.add(
@@ -101,6 +106,11 @@ public final class FakeDisk {
           @Override
           public List<byte[]> readable(byte[] key) {
             return Stream.ofNullable(kept.get(key)).filter(_ -> !unreadable.test(key)).toList();
+          }
+
+          @Override
+          public List<byte[]> unchecked(byte[] key) {
+            return Stream.ofNullable(kept.get(key)).map(madeOut).flatMap(List::stream).toList();
           }
 
           @Override

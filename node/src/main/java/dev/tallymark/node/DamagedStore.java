@@ -7,6 +7,9 @@ public interface DamagedStore {
   /** Values that the key has had. They passed their checksums, but may have been overwritten. */
   List<byte[]> readable(byte[] key);
 
+  /** What looks like values of the key in damaged files. Any bit of them may be wrong. */
+  List<byte[]> unchecked(byte[] key);
+
   /**
    * Values among which the last one that was synced is sure to be. There are none if the damage may
    * hide a later one, or if the node has had a whole store since.

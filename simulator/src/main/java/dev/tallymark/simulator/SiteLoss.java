@@ -28,12 +28,6 @@ final class SiteLoss {
   /** As long as the HTTP interface demands that no twin has heard the site. */
   private static final long SILENCE_MILLIS = 3_500;
 
-  /**
-   * A site outlives the first fact that its backup lacks by this long, so that a seal can tell of
-   * it. {@code LostSiteEdgesTest} has the known bug that shows otherwise.
-   */
-  private static final long SEALED_MILLIS = 2_500;
-
   private final Cluster cluster;
   private final World world;
   private final Dice dice;
@@ -103,7 +97,7 @@ final class SiteLoss {
     } else {
       tell.accept(machine.name() + " is backed up");
       world.after(
-          millis, () -> world.after(isWhole(backup) ? 0 : SEALED_MILLIS, () -> loseAllBut(backup)));
+          millis, () -> loseAllBut(backup));
     }
   }
 

@@ -105,6 +105,38 @@ class CatalogBackupTest {
     assertThat(current().programs().keySet()).containsExactly("early", "late");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMergeThatIsInterruptedBringsNothingBackThatWasRemovedMeanwhile(boolean byPowerCut) {
+    start();
+    fleet.tally("t0").restore(backup);
+    fleet.tally("t0").start();
+    fleet.world.runUntil(() -> current().programs().containsKey("late"), 30_000);
+    Runnable mend =
+        fleet.world.network().lose(it -> it.from().equals("t0") || it.to().equals("t0"));
+    if (byPowerCut) {
+      fleet.tally("t0").powerCut();
+      fleet.tally("t0").start();
+    }
+    fleet.world.run(10_000);
+    proposeAtT1(new Change.RemoveProgram(program("late").origin()));
+    proposeAtT1(new Change.RevokeToken("only in the backup"));
+
+    mend.run();
+    fleet.world.run(30_000);
+
+    assertThat(current().programs().keySet()).containsExactly("early");
+    assertThat(current().tokens()).doesNotContainKey("only in the backup");
+    assertThat(current().membership().gaps()).allMatch(gap -> gap.undone().isEmpty());
+  }
+
+  private void proposeAtT1(Change change) {
+    long before = current().version();
+    fleet.tally("t1").call(_ -> fleet.catalogOf("t1").propose(change, _ -> {}));
+    fleet.world.run(3_000);
+    assertThat(current().version()).isGreaterThan(before);
+  }
+
   private void restoreOneNode() {
     fleet.tally("t0").restore(backup);
     fleet.tally("t0").start();

@@ -5,6 +5,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
@@ -44,8 +45,20 @@ class LostSiteEdgesTest {
   }
 
   @Test
-  @KnownBug("a site whose backup lacks the fact of an answer")
   void aBackupThatLacksAFactWhichStreamedAheadOfItsSealIsFoundOut() {
+    expectOldCopyAfter(() -> {});
+  }
+
+  @Test
+  void soItIsIfEveryTallyNodeLosesPowerAsTheAnswerComes() {
+    expectOldCopyAfter(
+        () -> {
+          List.of("t0", "t1").forEach(node -> fleet.tally(node).powerCut());
+          List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+        });
+  }
+
+  private void expectOldCopyAfter(Runnable fault) {
     fleet.close(HOUR, "d000", "d001", "d002");
     fleet.settle();
     var items = new TreeMap<>(fleet.member("d002-b").disk().copy().items());
@@ -55,6 +68,7 @@ class LostSiteEdgesTest {
     assertThat(admin.rowsAt("t0", program)).containsExactly("streamed v1");
 
     site("d002").forEach(node -> fleet.member(node).wipe());
+    fault.run();
     mend.run();
     for (Batch.Edit edit : SiteBackup.restoring(items::get).edits()) {
       items.put(((Batch.Put) edit).key(), ((Batch.Put) edit).value());

@@ -40,6 +40,29 @@ class MendingTest {
   }
 
   @Test
+  void anEntryWithoutAChecksumIsTakenIfItsDigestIsRight() {
+    scanAll();
+    fleet.member("d000-a").disk().keepAsDamaged(entry(9), whole -> List.of(flipped(whole), whole));
+    fleet.member("d000-a").wipe();
+    condemn("d000-b", entry(9));
+
+    expectEveryFact();
+  }
+
+  @Test
+  void andNotOtherwise() {
+    scanAll();
+    fleet
+        .member("d000-a")
+        .disk()
+        .keepAsDamaged(entry(9), whole -> List.of(flipped(whole), new byte[3]));
+    fleet.member("d000-a").wipe();
+    condemn("d000-b", entry(9));
+
+    expectStopped();
+  }
+
+  @Test
   void aStoreWithADamagedIndexNeedsNothingFromItsPartner() {
     scanAll();
     fleet.member("d000-a").wipe();
@@ -178,6 +201,12 @@ class MendingTest {
     for (int parcel = 0; parcel < SCANS; parcel++) {
       fleet.scan("p" + parcel, "d000", 11 * HOUR, "arrive");
     }
+  }
+
+  private static byte[] flipped(byte[] whole) {
+    byte[] copy = whole.clone();
+    copy[copy.length - 1] ^= 1;
+    return copy;
   }
 
   private void condemn(String node, Predicate<byte[]> unreadable) {

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import java.util.function.Supplier;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Lane;
@@ -57,16 +58,23 @@ final class BackfillFlows {
     public long rank() {
       return 0;
     }
+
+    @Override
+    public byte[] logEnd() {
+      return logEnd.get();
+    }
   }
 
   private final Host host;
   private final Lane lane;
   private final BiFunction<TwinName, Order, Optional<BackfillReader>> open;
+  private final Supplier<byte[]> logEnd;
   private final Alarm expiry;
   private final LinkedHashMap<Name, Flow> flows = new LinkedHashMap<>();
 
   /** {@code open} judges a twin's order, and is empty if that cannot be served. */
-  BackfillFlows(Host host, Lane lane, BiFunction<TwinName, Order, Optional<BackfillReader>> open) {
+  BackfillFlows(Host host, Lane lane, BiFunction<TwinName, Order, Optional<BackfillReader>> open, Supplier<byte[]> logEnd) {
+    this.logEnd = logEnd;
     this.host = host;
     this.lane = lane;
     this.open = open;

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.seal.Out;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.disclose.FlowTraffic;
@@ -102,6 +103,7 @@ final class Feed {
   private @Nullable Tenants tenants;
 
   private int nextLink = -1;
+  private LogPoint logEnd = LogPoint.START;
 
   /** Whether a flow has run out of time, with more to send, since the last turn began. */
   private boolean flowsAreBusy;
@@ -120,7 +122,7 @@ final class Feed {
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
-    backfills = new BackfillFlows(host, lane, this::openBackfill);
+    backfills = new BackfillFlows(host, lane, this::openBackfill, this::encodedLogEnd);
     handOvers = new HandOvers(host.clock());
     log.watch(this::logChanged);
   }
@@ -296,6 +298,15 @@ final class Feed {
             .allMatch(one -> one.spec().isAllowedBy(genesis.schema()));
   }
 
+  private byte[] encodedLogEnd() {
+    if (logEnd.position() != log.length()) {
+      logEnd = new LogPoint(log.length(), log.prefix(log.length()).digest());
+    }
+    var out = new Out();
+    logEnd.write(out);
+    return out.toBytes();
+  }
+
   private boolean isOfThisLog(LogPoint point) {
     return point.position() == 0
         || point.position() < log.start()
@@ -370,6 +381,11 @@ final class Feed {
       return log.start() == 0 || !parts().isReady()
           ? List.of()
           : Admission.of(Order.decode(have), log, parts()).expired();
+    }
+
+    @Override
+    public byte[] logEnd() {
+      return encodedLogEnd();
     }
 
     @Override

@@ -72,6 +72,13 @@ public final class LogRemnants {
         }
       }
     }
+    if (byDigest.isEmpty()) {
+      stores.stream()
+          .flatMap(store -> store.unchecked(Log.key(point.position())).stream())
+          .filter(bytes -> Stored.follows(point.digest(), bytes, hasher))
+          .map(bytes -> Stored.decode(point.position(), bytes))
+          .forEach(stored -> byDigest.put(stored.digest(), stored));
+    }
     return List.copyOf(byDigest.values());
   }
 

@@ -26,6 +26,20 @@ record Stored(long digest, long closed, long horizon, long newest, Entry entry) 
         .followedBy(encodedEntry, 0);
   }
 
+  /** Whether these bytes have the entry that follows a digest. They may be anything. */
+  static boolean follows(long earlier, byte[] bytes, Hasher hasher) {
+    try {
+      var in = new In(bytes);
+      long digest = in.fixed();
+      var _ = in.natural();
+      var _ = in.signed();
+      var _ = in.signed();
+      return digest == hasher.chain(earlier, in.rest());
+    } catch (In.Malformed _) {
+      return false;
+    }
+  }
+
   static Stored decode(long position, byte[] bytes) {
     var in = new In(bytes);
     long digest = in.fixed();

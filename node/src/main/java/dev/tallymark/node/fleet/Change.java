@@ -123,6 +123,9 @@ public sealed interface Change {
     public static final long COUNT = 4_096;
   }
 
+  /** The lost changes of the backup with this version are about to be made again. */
+  record BeginMerge(long backup) implements Change {}
+
   /** The lost changes that a backup had have been made again, so this is what is left of a gap. */
   record NarrowGap(VersionGap gap) implements Change {}
 

@@ -115,6 +115,13 @@ public record Fleet(
     return with(membership.withGap(gap));
   }
 
+  /** At the same version. A merge that is under way will not bring this token or program back. */
+  @SuppressWarnings("ReferenceEquality") // nearly always there is no merge
+  public Fleet withUndone(String hashOrName) {
+    Membership next = membership.withEachGap(gap -> gap.noting(hashOrName));
+    return next == membership ? this : with(next);
+  }
+
   /** At the same version. */
   public Fleet withTallyAddedIn(String tally, long reign) {
     return with(membership.adding(tally, reign));

@@ -1,5 +1,9 @@
 package dev.tallymark.node.fleet;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,11 +20,41 @@ public final class LostChanges {
   private final Fleet current;
   private final VersionGap gap;
 
+  /** This gap, and any that only one of the two histories has. They parted at the earliest. */
+  private final List<VersionGap> partings;
+
   private LostChanges(Fleet genesis, Fleet backup, Fleet current, VersionGap gap) {
     this.genesis = genesis;
     this.backup = backup;
     this.current = current;
     this.gap = gap;
+    Stream<VersionGap> earlier =
+        gapsOnlyIn(current, backup).filter(one -> one.resumedAt() <= gap.after());
+    partings =
+        Stream.of(Stream.of(gap), earlier, gapsOnlyIn(backup, current)).flatMap(it -> it).toList();
+  }
+
+  private static Stream<VersionGap> gapsOnlyIn(Fleet one, Fleet other) {
+    return one.membership().gaps().stream()
+        .filter(gap -> other.membership().gaps().stream().noneMatch(gap::isOfTheSameSkipAs))
+        .filter(gap -> !other.membership().mayHaveDropped(gap));
+  }
+
+  /** The fleet after a change, with a note for any merge under way of what it took away. */
+  public static Fleet notingWhatIsUndone(Fleet before, Change change, Fleet after) {
+    if (after.membership().gaps().stream().allMatch(gap -> gap.undone().isEmpty())) {
+      return after;
+    }
+    return switch (change) {
+      case Change.RevokeToken(String hash) -> after.withUndone(hash);
+      case Change.RemoveProgram(long origin) ->
+          before.programs().values().stream()
+              .filter(one -> one.origin() == origin && !QuestionName.isQuestion(one.name()))
+              .findFirst()
+              .map(removed -> after.withUndone(removed.name()))
+              .orElse(after);
+      default -> after;
+    };
   }
 
   /** Empty if the catalog has had every change of the backup. */
@@ -34,6 +68,9 @@ public final class LostChanges {
   /** What makes them again, in order. The last change records that, so it is done only once. */
   public List<Change> changes() {
     var changes = new ArrayList<Change>();
+    if (gap.undone().isEmpty()) {
+ changes.add(new Change.BeginMerge(backup.version()));
+}
     addTokenChanges(changes);
     backup
         .membership()
@@ -46,12 +83,36 @@ public final class LostChanges {
     return changes;
   }
 
+  /** Whether the end of a merge, by any node, has put its changes out of date. */
+  public boolean isOutOfDateIn(Fleet fleet) {
+    return gapIn(fleet).isEmpty();
+  }
+
+  /** Whether one of its changes would bring back what has been taken away during the merge. */
+  public boolean wouldUndoARemoval(Change change, Fleet fleet) {
+    return switch (change) {
+      case Change.IssueToken issue -> !admits(fleet, issue.hash());
+      case Change.AddProgram add -> !admits(fleet, add.name());
+      default -> false;
+    };
+  }
+
+  private boolean admits(Fleet fleet, String hashOrName) {
+    return gapIn(fleet).filter(now -> now.admits(hashOrName)).isPresent();
+  }
+
+  private Optional<VersionGap> gapIn(Fleet fleet) {
+    return fleet.membership().gaps().stream()
+        .filter(now -> now.isOfTheSameSkipAs(gap) && now.after() == gap.after())
+        .findFirst();
+  }
+
   /** What the backup has otherwise than a fleet, among the things that only a person changes. */
   public List<String> differencesFrom(Fleet fleet) {
     var differences = new ArrayList<String>();
     for (Deployment program : backup.programs().values()) {
       Deployment held = fleet.programs().get(program.name());
-      boolean differs = held == null ? isLost(program) : !held.source().equals(program.source());
+      boolean differs = held == null ? mayBeLost(program) : !held.source().equals(program.source());
       if (differs) {
         differences.add("the program " + program.name());
       }
@@ -74,13 +135,19 @@ public final class LostChanges {
   }
 
   private void addTokenChanges(List<Change> changes) {
-    Set<Long> issuedBefore = new HashSet<>(gap.tokens());
+    Set<Long> issuedBefore = new HashSet<>(parting().tokens());
+    Set<Long> everKnown =
+        partings.stream().flatMap(one -> one.tokens().stream()).collect(Collectors.toSet());
     backup.tokens().entrySet().stream()
-        .filter(token -> !existedBefore(token.getKey(), issuedBefore))
+        .filter(token -> !existedBefore(token.getKey(), everKnown))
         .forEach(token -> changes.add(new Change.IssueToken(token.getKey(), token.getValue(), 0)));
     current.tokens().keySet().stream()
         .filter(hash -> existedBefore(hash, issuedBefore) && !backup.tokens().containsKey(hash))
         .forEach(hash -> changes.add(new Change.RevokeToken(hash)));
+  }
+
+  private VersionGap parting() {
+    return Collections.min(partings, Comparator.comparingLong(VersionGap::after));
   }
 
   private boolean existedBefore(String hash, Set<Long> issuedBefore) {
@@ -121,21 +188,25 @@ public final class LostChanges {
   /** A new id alone says little, since the fleet resumes programs by itself. */
   private boolean isFromBeforeTheGap(Deployment program) {
     boolean mayBeReplacedSince =
-        program.id() > gap.after()
+        program.id() > parting().after()
             && program.history().stream()
                 .anyMatch(it -> it.cause() == ProgramVersion.Cause.REPLACED);
-    return program.origin() <= gap.after() && !mayBeReplacedSince;
+    return program.origin() <= parting().after() && !mayBeReplacedSince;
   }
 
   private boolean isLost(Deployment program) {
-    return program.origin() > gap.after() && !QuestionName.isQuestion(program.name());
+    return program.origin() > gap.after() && mayBeLost(program);
+  }
+
+  private boolean mayBeLost(Deployment program) {
+    return program.origin() > parting().after() && !QuestionName.isQuestion(program.name());
   }
 
   /** Its plans name a revision of the schema and tables, which may be others in this history. */
   private boolean meansTheSameNow(Deployment program) {
     boolean sameSchema =
         leadsToTheBackupsSchema()
-            || program.runs().allMatch(run -> run.schemaRevision() <= gap.schemaRevision());
+            || program.runs().allMatch(run -> run.schemaRevision() <= parting().schemaRevision());
     boolean sameTables =
         backup.revisions().tables().equals(current.revisions().tables())
             || program
@@ -151,7 +222,7 @@ public final class LostChanges {
   /** The depots have passed its ids, so each run gets a new one. */
   private static Change adding(Deployment program) {
     List<Deployment> earlier =
-        program.earlierRuns().stream().map(run -> run.withId(Deployment.NO_ID, 0)).toList();
+        program.earlierRuns().stream().map(run -> run.with(run.options().withPrevious(Optional.empty())).withId(Deployment.NO_ID, 0)).toList();
     ProgramOptions options =
         program.withEarlierRuns(earlier).options().withPrevious(Optional.empty());
     return new Change.AddProgram(

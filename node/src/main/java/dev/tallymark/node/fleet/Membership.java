@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import java.util.function.UnaryOperator;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Collections;
@@ -72,15 +73,18 @@ public record Membership(
   }
 
   Membership narrowing(VersionGap narrower) {
-    List<VersionGap> next =
-        gaps.stream()
-            .map(
-                gap ->
-                    gap.reign() == narrower.reign() && gap.contains(narrower.after())
-                        ? narrower
-                        : gap)
-            .toList();
-    return new Membership(removed, certifiedSince, next, addedIn);
+    return withEachGap(
+        gap -> gap.reign() == narrower.reign() && gap.contains(narrower.after()) ? narrower : gap);
+  }
+
+  Membership withEachGap(UnaryOperator<VersionGap> change) {
+    List<VersionGap> next = gaps.stream().map(change).toList();
+    return next.equals(gaps) ? this : new Membership(removed, certifiedSince, next, addedIn);
+  }
+
+  /** Whether it may have had this gap, and dropped it for newer ones. */
+  boolean mayHaveDropped(VersionGap gap) {
+    return gaps.size() == GAPS_KEPT && gap.resumedAt() <= gaps.getFirst().after();
   }
 
   public void write(Out out) {

@@ -55,6 +55,14 @@ final class MembershipChanges {
     return Transition.changed(next.with(fleet.membership().narrowing(gap)));
   }
 
+  /** Like {@link #narrowGap}, it always takes a version. */
+  static Transition beginMerge(Fleet fleet, long backup) {
+    Fleet next = fleet.with(fleet.version() + 1, fleet.retention());
+    return Transition.changed(
+        next.with(
+            fleet.membership().withEachGap(gap -> gap.contains(backup) ? gap.beingMerged() : gap)));
+  }
+
   static Transition revoke(Fleet fleet, Change.RevokeCertificates revoke) {
     Membership next = fleet.membership().revoking(revoke.node(), revoke.issuedBefore());
     if (!isTaken(fleet, revoke.node()) || next.equals(fleet.membership())) {

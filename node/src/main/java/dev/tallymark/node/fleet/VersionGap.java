@@ -2,6 +2,8 @@ package dev.tallymark.node.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -18,33 +20,65 @@ import java.util.UUID;
  * @param schemaRevision as it was at {@code after}
  * @param tokens the {@linkplain #digestOf digests} of those that had been issued since the
  *     founding, and were valid at {@code after}
+ * @param undone present while a backup is being merged: the digests of the tokens that have been
+ *     revoked, and of the names of the programs that have been removed, since that began
  */
 public record VersionGap(
-    long after, long resumedAt, long reign, int schemaRevision, List<Long> tokens) {
+    long after, long resumedAt, long reign, int schemaRevision, List<Long> tokens, Optional<List<Long>> undone) {
+  /** A merge whose node never returns must not make the catalog grow for ever. */
+  private static final int MOST_UNDONE = 4_096;
+
   public static VersionGap between(Fleet genesis, Fleet last, long resumedAt, long reign) {
     List<Long> issued =
         last.tokens().keySet().stream()
             .filter(hash -> !genesis.tokens().containsKey(hash))
             .map(VersionGap::digestOf)
             .toList();
-    return new VersionGap(last.version(), resumedAt, reign, last.schema().revision(), issued);
+    return new VersionGap(last.version(), resumedAt, reign, last.schema().revision(), issued, Optional.empty());
   }
 
   public boolean contains(long version) {
     return after < version && version < resumedAt;
   }
 
-  static long digestOf(String tokenHash) {
-    return UUID.nameUUIDFromBytes(tokenHash.getBytes(UTF_8)).getLeastSignificantBits();
+  boolean isOfTheSameSkipAs(VersionGap other) {
+    return resumedAt == other.resumedAt && reign == other.reign;
+  }
+
+  VersionGap beingMerged() {
+    return undone.isPresent() ? this : withUndone(List.of());
+  }
+
+  VersionGap noting(String hashOrName) {
+    return undone
+        .filter(noted -> noted.size() < MOST_UNDONE)
+        .map(noted -> Stream.concat(noted.stream(), Stream.of(digestOf(hashOrName))).toList())
+        .map(this::withUndone)
+        .orElse(this);
+  }
+
+  /** Whether a merge may bring this token or program back. */
+  boolean admits(String hashOrName) {
+    return undone.filter(noted -> !noted.contains(digestOf(hashOrName))).isPresent();
+  }
+
+  private VersionGap withUndone(List<Long> noted) {
+    return new VersionGap(after, resumedAt, reign, schemaRevision, tokens, Optional.of(noted));
+  }
+
+  static long digestOf(String hashOrName) {
+    return UUID.nameUUIDFromBytes(hashOrName.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   public void write(Out out) {
     out.natural(after).natural(resumedAt).fixed(reign).natural(schemaRevision);
     out.list(tokens, (digest, o) -> o.fixed(digest));
+    out.flag(undone.isPresent());
+    undone.ifPresent(noted -> out.list(noted, (digest, o) -> o.fixed(digest)));
   }
 
   public static VersionGap read(In in) {
     return new VersionGap(
-        in.natural(), in.natural(), in.fixed(), in.index(), List.copyOf(in.list(In::fixed)));
+        in.natural(), in.natural(), in.fixed(), in.index(), List.copyOf(in.list(In::fixed)), in.flag() ? Optional.of(List.copyOf(in.list(In::fixed))) : Optional.empty());
   }
 }

@@ -35,6 +35,11 @@ public final class Outlink implements Link {
 
     long rank();
 
+    /** Where its log ends, if the log can be put back to an earlier state. Otherwise empty. */
+    default byte[] logEnd() {
+      return new byte[0];
+    }
+
     /** The readers of an opening for which the log no longer reaches back far enough. */
     default List<Long> expired(byte[] have) {
       return List.of();
@@ -175,8 +180,14 @@ public final class Outlink implements Link {
     // Between two closes, and together with those of the node's other links.
     helloDue = now() + LAST_HELLO_MILLIS / 2 + host.clock().millisToMidSecond();
     Out out = route.start();
-    message.write(out);
+    withLogEnd(message).write(out);
     host.network().send(receiver, Topic.FLOW, out.toBytes());
+  }
+
+  private Forward withLogEnd(Forward message) {
+    return message instanceof Forward.Data data
+        ? new Forward.Data(data.flow(), data.number(), data.body(), sender.logEnd())
+        : message;
   }
 
   private long now() {

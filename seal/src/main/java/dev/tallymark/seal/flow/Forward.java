@@ -12,8 +12,16 @@ public sealed interface Forward {
     FlowName flow();
   }
 
-  /** Message {@code number} of the flow, counted from 1. */
-  record Data(FlowName flow, long number, byte[] body) implements InFlow {}
+  /**
+   * Message {@code number} of the flow, counted from 1.
+   *
+   * @param logEnd names a part of the sender's log from which the body follows. It may be empty
+   */
+  record Data(FlowName flow, long number, byte[] body, byte[] logEnd) implements InFlow {
+    public Data(FlowName flow, long number, byte[] body) {
+      this(flow, number, body, new byte[0]);
+    }
+  }
 
   /**
    * "With messages 1 to {@code count}, on top of what you told me you had, you have all that I owe
@@ -41,9 +49,12 @@ public sealed interface Forward {
       case Inquiry(long question) -> out.octet(5).fixed(question);
       case Expired(long half, List<Long> readers, long keptFrom) ->
           out.octet(6).fixed(half).list(readers, (reader, o) -> o.natural(reader)).signed(keptFrom);
-      case Data(var flow, long number, byte[] body) -> {
+      case Data(var flow, long number, byte[] body, byte[] logEnd) -> {
         flow.write(out.octet(0));
         out.natural(number).bytes(body);
+        if (logEnd.length > 0) {
+          out.bytes(logEnd);
+        }
       }
       case Seal(var flow, long serial, long count, byte[] claim) -> {
         flow.write(out.octet(1));
@@ -60,7 +71,7 @@ public sealed interface Forward {
 
   static Forward read(In in) {
     return switch (in.octet()) {
-      case 0 -> new Data(FlowName.read(in), in.natural(), in.bytes());
+      case 0 -> new Data(FlowName.read(in), in.natural(), in.bytes(), in.hasMore() ? in.bytes() : new byte[0]);
       case 1 -> new Seal(FlowName.read(in), in.natural(), in.natural(), in.bytes());
       case 2 -> new Probe(FlowName.read(in), in.natural());
       case 3 -> new Gone(FlowName.read(in));

@@ -18,6 +18,9 @@ public final class Inflow {
     /** False if it cannot use the message yet, which then stays a gap. */
     boolean take(byte[] body);
 
+    /** The message that it is about to take follows from the sender's log up to there. */
+    default void followsFrom(byte[] logEnd) {}
+
     void sealed(byte[] claim);
 
     /** False to hold the sender back. */
@@ -68,6 +71,9 @@ public final class Inflow {
     Invariant.check(data.flow().equals(name), "a message counts only in its own flow");
     boolean inOrder = data.number() == knownSent + 1 && held.prefix() == knownSent;
     knownSent = Math.max(knownSent, data.number());
+    if (data.logEnd().length > 0 && held.lacks(data.number())) {
+      receiver.followsFrom(data.logEnd());
+    }
     if (!held.lacks(data.number()) || !receiver.take(data.body())) {
       return;
     }

@@ -45,6 +45,9 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
   private @Nullable TableFiles unordered;
   private boolean lacksATable;
 
+  /** The table files that fail a check, once something has been sought in them. */
+  private @Nullable List<TableBlocks> damagedTables;
+
   DamagedDirectory(Path directory, RocksSettings settings, LongSupplier steadyMillis) {
     this.steadyMillis = steadyMillis;
     this.directory = directory;
@@ -62,6 +65,23 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
           ? requireNonNull(unordered).valuesOf(key)
           : ordered.get(key) instanceof byte[] value ? List.of(value) : List.of();
     } catch (Failure _) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public List<byte[]> unchecked(byte[] key) {
+    open();
+    try {
+      if (damagedTables == null) {
+        damagedTables =
+            filesEndingIn(".sst", RocksPlace.namesIn(directory)).stream()
+                .filter(file -> !new TableFiles(List.of(file)).areIntact())
+                .map(TableBlocks::new)
+                .toList();
+      }
+      return damagedTables.stream().flatMap(table -> table.valuesOf(key).stream()).toList();
+    } catch (IOException _) {
       return List.of();
     }
   }
@@ -126,6 +146,9 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     close();
     unordered = null;
     lacksATable = false;
+    if (damagedTables != null && damagedTables.stream().anyMatch(TableBlocks::metErrors)) {
+      damagedTables = null;
+    }
     logged = new LoggedWrites();
     List<String> names = List.of();
     try {

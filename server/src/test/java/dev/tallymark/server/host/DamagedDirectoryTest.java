@@ -2,9 +2,13 @@ package dev.tallymark.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksDB;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Comparator;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
-import dev.tallymark.server.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,9 +83,10 @@ class DamagedDirectoryTest {
         });
   }
 
-  @Test
-  @KnownBug("the writes that cannot be read")
-  void aWrongBitInATablesFooterCostsNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWrongBitInATablesFooterCostsNothing(boolean compressed) throws Exception {
+    compressIf(compressed);
     harm(
         ".sst",
         content -> {
@@ -89,7 +94,46 @@ class DamagedDirectoryTest {
           return content;
         });
 
-    read(store -> assertThat(unreadable(store)).as("the writes that cannot be read").isEmpty());
+    read(store -> assertThat(notMadeOut(store)).as("the writes that cannot be read").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableThatLostItsEndAndASectorCostsOnlyTheirBlocks(boolean compressed) throws Exception {
+    compressIf(compressed);
+    harm(
+        ".sst",
+        content -> {
+          if (content.length < 100_000) {
+            return content;
+          }
+          Arrays.fill(content, 40_960, 45_056, (byte) 0);
+          return Arrays.copyOf(content, content.length - 4_096);
+        });
+
+    read(store -> assertThat(notMadeOut(store)).hasSizeLessThan(WRITES / 6));
+  }
+
+  @Test
+  void noDamageToATableMakesTheSearchOfItsBlocksThrow() throws Exception {
+    compressIf(true);
+    Path table =
+        RocksPlace.namesIn(data.resolve("store")).stream()
+            .filter(name -> name.endsWith(".sst"))
+            .map(data.resolve("store")::resolve)
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
+    byte[] whole = Files.readAllBytes(table);
+    var random = new SplittableRandom(1);
+    for (int trial = 0; trial < 100; trial++) {
+      byte[] content = Arrays.copyOf(whole, trial < 20 ? trial : random.nextInt(whole.length));
+      for (int flips = content.length / 500; flips > 0; flips--) {
+        content[random.nextInt(content.length)] = (byte) (random.nextInt(2) * random.nextInt());
+      }
+      Files.write(table, content);
+
+      assertThat(new TableBlocks(table).valuesOf(key(1))).hasSizeLessThan(2);
+    }
   }
 
   @Test
@@ -160,6 +204,25 @@ class DamagedDirectoryTest {
         .filter(n -> store.readable(key(n)).stream().noneMatch(it -> Arrays.equals(it, value(n))))
         .boxed()
         .toList();
+  }
+
+  private static List<Integer> notMadeOut(DamagedStore store) {
+    return unreadable(store).stream()
+        .filter(n -> store.unchecked(key(n)).stream().noneMatch(it -> Arrays.equals(it, value(n))))
+        .toList();
+  }
+
+  /** Moves all writes into the lowest level, with others among them that make each block shrink. */
+  private void compressIf(boolean wanted) throws RocksDBException {
+    if (wanted) {
+      try (var options = RocksSettings.DEPOT.options();
+          var db = RocksDB.open(options, data.resolve("store").toString())) {
+        for (int number = 0; number < WRITES; number++) {
+          db.put(Arrays.copyOf(key(number), 4), new byte[3_000]);
+        }
+        db.compactRange();
+      }
+    }
   }
 
   private void harm(String kind, UnaryOperator<byte[]> how) throws IOException {

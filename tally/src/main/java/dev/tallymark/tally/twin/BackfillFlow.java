@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.seal.In;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.link.Coverage;
@@ -148,6 +150,11 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   @Override
   public List<String> speakers() {
     return frontier.speakers(depot);
+  }
+
+  @Override
+  public void followsFrom(byte[] logEnd) {
+    frontier.furthest().heardTuples(depot, LogPoint.read(new In(logEnd)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.link.ClaimCodec;
@@ -339,6 +340,11 @@ final class DepotSource implements Inlink.Receiver {
   @Override
   public List<String> speakers() {
     return context.owner.speakers(depot);
+  }
+
+  @Override
+  public void followsFrom(byte[] logEnd) {
+    context.furthest.heardTuples(depot, LogPoint.read(new In(logEnd)));
   }
 
   @Override

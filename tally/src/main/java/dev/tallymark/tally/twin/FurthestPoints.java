@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -24,15 +26,17 @@ final class FurthestPoints {
   /** Long enough to keep the write out of the way of the answers to a close. */
   private static final long SAVE_DELAY_MILLIS = 100;
 
-  /** A task that waits until so many closes are durable. */
-  private record Waiter(long closes, Runnable task) {}
+  /** A task that waits until the points of so many closes and tuples are durable. */
+  private record Waiter(long urgent, Runnable task) {}
 
   private final Disk disk;
   private final Alarm saving;
   private final SortedMap<String, LogPoint> unsaved = new TreeMap<>();
+  private final Map<String, Long> highest = new HashMap<>();
+  private final Map<String, Long> highestOfTuples = new HashMap<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private long closesHeard;
-  private long closesDurable;
+  private long urgentHeard;
+  private long urgentDurable;
 
   FurthestPoints(Host host) {
     disk = host.disk();
@@ -44,19 +48,31 @@ final class FurthestPoints {
   }
 
   void heard(String depot, LogPoint point) {
-    unsaved.put(depot, point);
-    saving.within(SAVE_DELAY_MILLIS);
+    if (point.position() >= highest.getOrDefault(depot, 0L)) {
+      highest.put(depot, point.position());
+      unsaved.put(depot, point);
+      saving.within(SAVE_DELAY_MILLIS);
+    }
+  }
+
+  /** Tuples have come that follow from the log up to this point, and answers may stream from them. */
+  void heardTuples(String depot, LogPoint point) {
+    if (point.position() > highestOfTuples.getOrDefault(depot, 0L)) {
+      highestOfTuples.put(depot, point.position());
+      heard(depot, point);
+      urgentHeard++;
+    }
   }
 
   /** The point that was heard last has a new close before it. */
   void heardClose() {
-    closesHeard++;
+    urgentHeard++;
   }
 
   /**
-   * The same host, whose messages leave in order, each once the points of the closes that were
-   * heard before it are durable. So after any power cut, a site that lacks a close on which an
-   * answer rests is known for an old copy.
+   * The same host, whose messages leave in order, each once the points of the closes and tuples
+   * that were heard before it are durable. So after any power cut, a site that lacks a close or a
+   * fact on which an answer rests is known for an old copy.
    */
   Host behindCloses(Host host) {
     var network =
@@ -83,23 +99,23 @@ final class FurthestPoints {
   }
 
   private void whenDurable(Runnable task) {
-    if (waiters.isEmpty() && closesDurable == closesHeard) {
+    if (waiters.isEmpty() && urgentDurable == urgentHeard) {
       task.run();
       return;
     }
-    waiters.add(new Waiter(closesHeard, task));
+    waiters.add(new Waiter(urgentHeard, task));
     if (waiters.size() == 1) {
       sync();
     }
   }
 
   private void sync() {
-    long closes = closesHeard;
+    long urgent = urgentHeard;
     save();
     disk.sync(
         () -> {
-          closesDurable = closes;
-          while (!waiters.isEmpty() && waiters.getFirst().closes <= closes) {
+          urgentDurable = urgent;
+          while (!waiters.isEmpty() && waiters.getFirst().urgent <= urgent) {
             waiters.removeFirst().task.run();
           }
           if (!waiters.isEmpty()) {
@@ -108,7 +124,8 @@ final class FurthestPoints {
         });
   }
 
-  private void save() {
+  /** Before a checkpoint is written, which may hold tuples that no seal has counted. */
+  void save() {
     var batch = new Batch();
     unsaved.forEach(
         (depot, point) -> {

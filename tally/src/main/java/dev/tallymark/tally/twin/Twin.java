@@ -617,6 +617,7 @@ public final class Twin {
   private final class Places implements Checkpoints.Places {
     @Override
     public void writeGiven(Out out) {
+      frontier.furthest().save();
       frontier.write(out);
       inbox.write(out);
       savings.begin(out.toBytes(), fence.state(), isWhole());
