@@ -14,4 +14,4 @@ We attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md
 **Test.** `ComputedWaitsTest`, one case in `EndTest` and one in `StartTest`, with a mutant for each. `UnusualProgramsTest` runs both generators.
 
 **Cost.** A recursion whose waits keep growing and may have no value can now be refused as `unbounded-need`. `explain` may name a variable by another that it equals.
-A plan that an earlier build stored keeps its waits until the program is replaced or added again.
+A plan that an earlier build stored is [made again](w1-old-plans-kept-their-faults.md) after the upgrade.

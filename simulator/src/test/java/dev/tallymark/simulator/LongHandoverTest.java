@@ -52,6 +52,25 @@ class LongHandoverTest {
   }
 
   @Test
+  void soAreBlindedAndOpenValuesInOneColumn() {
+    var blinded = ScriptedFleet.blinded(2, 2, 1);
+    var bob = new Reviser(blinded, "t0");
+    String depots = "o(d, t) :- scan{depot: d, at: t}, !{ scan{at: u}, t < u, u <= t + %s }.";
+    String source = missing("24h") + depots.formatted("24h");
+    var compiled =
+        CompiledProgram.compile(
+            blinded.genesis().schema(), 1, new Source("p", source), StartPoint.BEGINNING);
+    blinded.catalog.apply(new Change.AddProgram("p", source, 0, true).with(compiled.orElseThrow()));
+    blinded.scan("A", "d000", HOUR, "arrive");
+    blinded.settle();
+    bob.replace(bob.now("p"), missing("2h") + depots.formatted("2h"), 20 * HOUR);
+    blinded.close(100 * HOUR, "d000", "d001");
+    blinded.settle();
+
+    assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("A v2", "d000 v2");
+  }
+
+  @Test
   void aRowThatIsStillOpenOutlastsAnyNumberOfVersions() {
     Deployment program = ann.deploy("p", missing("100h"));
     fleet.scan("A", "d000", HOUR, "arrive");

@@ -55,7 +55,9 @@ class OutdatedPlansTest {
   @Test
   void thePlansOfThisBuildStay() {
     ann.deploy("roams", ROAMS, START);
-    ann.replace(ann.now("roams"), ROAMS + "// again", 3000);
+    ann.replace(ann.now("roams"), ScriptedFleet.QUIET.replace("quiet", "roams"), 3000);
+    ann.replace(ann.now("roams"), ROAMS, 4000);
+    assertThat(ann.now("roams").startPoint().scope().predecessors()).isNotEmpty();
     Deployment program = ann.now("roams");
     restartTallies();
 

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import java.util.List;
@@ -10,21 +11,72 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepeatAfterResumingTest {
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 2);
+  private final Deployment seen =
+      fleet.deploy("seen", ".decl seen(parcel: symbol) .output seen seen(p) :- scan{parcel: p}.");
+
+  @Test
+  void noAnswerFromBeforeTheLastProgressComesAgainAtAnotherNode() {
+    String cursor = readAllThatRanAhead();
+    fleet.scan("new", "d000", 4_000, "arrive");
+    fleet.settle();
+
+    assertThat(rowsAfter(cursor, "t1")).containsExactly(List.of("new"));
+  }
+
+  @Test
+  void norAfterARestart() {
+    String cursor = readAllThatRanAhead();
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.scan("new", "d000", 4_000, "arrive");
+    fleet.settle();
+
+    assertThat(rowsAfter(cursor, "t0")).containsExactly(List.of("new"));
+  }
+
+  @Test
+  void aNodeWhoseLogBeginsWithOtherRowsSkipsNone() {
+    assertThat(rowsAfter(cursorOfAnotherOrder(), "t1")).contains(List.of("other"));
+  }
+
   @Test
   @KnownBug("answers that came again")
-  void noAnswerFromBeforeTheLastProgressComesAgainAtAnotherNode() {
-    var fleet = new ScriptedFleet(1, 2, 1);
-    Deployment seen =
-        fleet.deploy("seen", ".decl seen(parcel: symbol) .output seen seen(p) :- scan{parcel: p}.");
-    fleet.scans(IntStream.range(0, 600).mapToObj(i -> "P" + i).toList(), "d000", 5_000, "arrive");
-    fleet.close(1_000, "d000");
+  void andRepeatsNone() {
+    assertThat(rowsAfter(cursorOfAnotherOrder(), "t1").size())
+        .as("answers that came again")
+        .isOne();
+  }
+
+  /** The subscriber lacks a row that t1, which lost its disk, has ahead of some that it has. */
+  private String cursorOfAnotherOrder() {
+    String cursor = readAllThatRanAhead();
+    fleet.scan("other", "d000", 4_000, "arrive");
+    fleet.settle();
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).wipe());
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(message -> message.from().startsWith("d001") && message.topic() == Topic.FLOW);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    fleet.world.run(30_000);
+    mend.run();
+    fleet.world.run(30_000);
+    return cursor;
+  }
+
+  private String readAllThatRanAhead() {
+    fleet.scans(IntStream.range(0, 600).mapToObj(i -> "P" + i).toList(), "d001", 5_000, "arrive");
+    fleet.close(1_000, "d000", "d001");
     fleet.settle();
     List<Tally.Event> first = fleet.events("t0", seen, Optional.empty());
     assertThat(ScriptedFleet.rowsOf(first)).hasSize(600);
     assertThat(first.getLast()).isInstanceOf(Tally.Progress.class);
+    return first.getLast().cursor();
+  }
 
-    List<Tally.Event> rest = fleet.events("t1", seen, Optional.of(first.getLast().cursor()));
-
-    assertThat(ScriptedFleet.rowsOf(rest).size()).as("answers that came again").isZero();
+  private List<List<Object>> rowsAfter(String cursor, String node) {
+    return ScriptedFleet.rowsOf(fleet.events(node, seen, Optional.of(cursor)));
   }
 }

@@ -15,6 +15,8 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,11 +37,15 @@ public final class Handover {
   private static final String OPEN = "open/";
   private static final String EARLY = "early/";
 
+  /** The output has the rows that are in both of these relations. */
+  private record Meeting(String output, String open, String early) {}
+
   private final Analysis own;
   private final StartPoint startPoint;
   private final StampTests tests = new StampTests("handover");
   private final Map<String, Relation> relations;
   private final List<Rule> rules = new ArrayList<>();
+  private final List<Meeting> meetings = new ArrayList<>();
   private final Map<String, String> ownNames = new LinkedHashMap<>();
   private final List<Predecessor> needed = new ArrayList<>();
   private boolean lacksSchema;
@@ -97,13 +103,9 @@ public final class Handover {
     for (Rule rule : CandidateRules.of(own, outputs, first, until, prefix + EARLY, relations)) {
       rules.add(ScopedProgram.renamed(finalByTheStart(rule), ownNames));
     }
-    for (String output : outputs) {
-      Rule open = ScopedProgram.copy(own.program().relation(output), prefix + OPEN + output);
-      Rule early = ScopedProgram.copy(own.program().relation(output), prefix + EARLY + output);
-      rules.add(
-          new Rule(
-              open.head(), List.of(open.body().getFirst(), early.body().getFirst()), open.span()));
-    }
+    outputs.forEach(
+        output ->
+            meetings.add(new Meeting(output, prefix + OPEN + output, prefix + EARLY + output)));
   }
 
   /** Those that {@link #program} takes over from. */
@@ -123,8 +125,54 @@ public final class Handover {
     var all = new ArrayList<>(rules);
     Program program = own.program();
     program.rules().forEach(rule -> all.add(ScopedProgram.renamed(rule, ownNames)));
-    ownNames.forEach((output, name) -> all.add(ScopedProgram.copy(program.relation(output), name)));
+    var heads = new BlindedHeads(relations, List.copyOf(all));
+    meetings.forEach(meeting -> all.addAll(rulesOf(meeting, heads)));
+    ownNames.forEach(
+        (output, name) -> {
+          Collection<List<Rule>> sorts = heads.rulesOf(name).values();
+          if (sorts.size() > 1) {
+            sorts.forEach(sort -> all.addAll(withHead(output, sort)));
+          } else {
+            all.add(ScopedProgram.copy(program.relation(output), name));
+          }
+        });
     return ScopedProgram.withUsedRules(program, relations, all);
+  }
+
+  /** A token cannot be compared with an open value, so only rules of one sort meet. */
+  private List<Rule> rulesOf(Meeting meeting, BlindedHeads heads) {
+    Map<BitSet, List<Rule>> open = heads.rulesOf(meeting.open);
+    Map<BitSet, List<Rule>> early = heads.rulesOf(meeting.early);
+    if (open.size() == 1 && open.keySet().equals(early.keySet())) {
+      return List.of(join(meeting.output, meeting.open, meeting.early));
+    }
+    var made = new ArrayList<Rule>();
+    open.forEach(
+        (sort, itsRules) -> {
+          if (early.get(sort) instanceof List<Rule> ownRules) {
+            String suffix = "/blinded in " + sort;
+            declare(meeting.open + suffix, own.program().relation(meeting.output));
+            declare(meeting.early + suffix, own.program().relation(meeting.output));
+            made.addAll(withHead(meeting.open + suffix, itsRules));
+            made.addAll(withHead(meeting.early + suffix, ownRules));
+            made.add(join(meeting.output, meeting.open + suffix, meeting.early + suffix));
+          }
+        });
+    return made;
+  }
+
+  private Rule join(String output, String one, String other) {
+    Rule first = ScopedProgram.copy(own.program().relation(output), one);
+    Rule second = ScopedProgram.copy(own.program().relation(output), other);
+    return new Rule(
+        first.head(), List.of(first.body().getFirst(), second.body().getFirst()), first.span());
+  }
+
+  private static List<Rule> withHead(String relation, List<Rule> rules) {
+    return rules.stream()
+        .map(
+            rule -> new Rule(CandidateRules.named(rule.head(), relation), rule.body(), rule.span()))
+        .toList();
   }
 
   /** The version gives the other rows by itself, and sooner. */

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
@@ -25,6 +26,20 @@ import java.util.Optional;
 public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan plan) {
   /** Before it is compressed. The largest of the examples takes about a hundredth of this. */
   private static final int MAX_PLAN_BYTES = 2 << 20;
+
+  /** The guards of a start or an end, and each predecessor, may cost so many times a draft. */
+  private static final int DRAFTS_A_PART = 8;
+
+  private static final int MAX_DRAFTS = 40;
+
+  /** The compiler's budget for a run of a program whose draft was accepted. */
+  public static long stepsFor(StartPoint startPoint) {
+    int parts = 1 + startPoint.scope().predecessors().size();
+    return CompileBudget.STEPS
+        * (startPoint.equals(StartPoint.BEGINNING)
+            ? 1
+            : Math.min(DRAFTS_A_PART * parts, MAX_DRAFTS));
+  }
 
   /** Refuses a plan that the nodes could not read back. */
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {

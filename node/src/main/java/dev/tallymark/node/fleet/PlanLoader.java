@@ -71,9 +71,7 @@ final class PlanLoader {
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
     try {
-      // A start makes a program costlier to plan than the draft that was accepted.
-      long steps = (startPoint.equals(StartPoint.BEGINNING) ? 1 : 3) * CompileBudget.STEPS;
-      return new CompileBudget(steps * (1 + startPoint.scope().predecessors().size()), () -> {})
+      return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
@@ -88,8 +86,7 @@ final class PlanLoader {
   /** Whether the stored plan is not this build's, for a run that earlier builds could get wrong. */
   boolean isOutdated() {
     StartPoint stored = program.startPoint();
-    // Only a build with the mended planner takes over from predecessors.
-    if (program.options().plan().isEmpty() || !stored.scope().predecessors().isEmpty()) {
+    if (program.options().plan().isEmpty()) {
       return false;
     }
     var ending =
@@ -107,9 +104,14 @@ final class PlanLoader {
               source,
               () ->
                   Language.check(genesis.schema(), source)
-                      .then(Analyzer::analyze)
                       .then(
-                          it -> Result.of(EarlierPlanners.mayHaveErred(it, startPoint), List.of())))
+                          written ->
+                              Analyzer.analyze(written)
+                                  .then(
+                                      it ->
+                                          Result.of(
+                                              EarlierPlanners.mayHaveErred(written, it, startPoint),
+                                              List.of()))))
           .value()
           .orElse(false);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {

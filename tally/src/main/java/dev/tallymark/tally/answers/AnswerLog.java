@@ -31,15 +31,28 @@ import org.jspecify.annotations.Nullable;
 
 /** One program's answers at one node: each once, in the order in which they came. */
 final class AnswerLog {
-  record Stored(long position, Relation relation, Tuple tuple, int version) {}
+  /** {@code sum} is the {@linkplain #sumOfFirst sum} of the log up to and including it. */
+  record Stored(long position, Relation relation, Tuple tuple, int version, long sum) {}
 
   /** The same, without a need for the plan. */
-  record Entry(long position, int output, Tuple tuple, int version) {
+  record Entry(long position, int output, Tuple tuple, int version, long sum) {
+    /** For one that has no place in a log yet. */
+    Entry(long position, int output, Tuple tuple, int version) {
+      this(position, output, tuple, version, NO_SUM);
+    }
+
     static Entry read(long position, byte[] stored) {
       var in = new In(stored);
-      return new Entry(position, in.index(), Tuple.read(in), in.hasMore() ? in.index() : 1);
+      return new Entry(
+          position,
+          in.index(),
+          Tuple.read(in),
+          in.hasMore() ? in.index() : 1,
+          in.hasMore() ? in.fixed() : NO_SUM);
     }
   }
+
+  static final long NO_SUM = 0;
 
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -95,7 +108,7 @@ final class AnswerLog {
     this.origin = origin;
     this.plan = plan;
     this.name = name;
-    tail = new Tail(clerk, this::keyOf);
+    tail = new Tail(clerk, this::keyOf, name);
     early = new EarlyAnswers(disk, keyOf(EARLY).toBytes());
 
     expiredThrough =
@@ -119,6 +132,19 @@ final class AnswerLog {
 
   long length() {
     return tail.length();
+  }
+
+  /**
+   * The sum of the hashes of so many rows, or {@link #NO_SUM} if that is not known. Two logs with
+   * equal sums begin with the same rows, in whatever order they got them.
+   */
+  long sumOfFirst(long rows) {
+    if (rows == length()) {
+      return tail.sum();
+    }
+    return rows < 1 || rows > length()
+        ? NO_SUM
+        : entries(rows - 1, rows, 1).stream().mapToLong(Entry::sum).findFirst().orElse(NO_SUM);
   }
 
   /** The next progress that a subscriber which is far behind can be told on its way. */
@@ -454,7 +480,8 @@ final class AnswerLog {
                     entry.position,
                     planned().plan().outputs().get(entry.output),
                     entry.tuple,
-                    entry.version))
+                    entry.version,
+                    entry.sum))
         .toList();
   }
 

@@ -40,6 +40,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private boolean cancelled;
   private long positionWhenTold;
   private long position;
+
+  /** The log's sum at the position {@code summed}. */
+  private long sum = AnswerLog.NO_SUM;
+
+  private long summed;
   private long through;
   private long told = Time.NEVER;
   private long toldExpired = Time.NEVER;
@@ -57,8 +62,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     named = bookmark.map(Bookmark::ahead).orElse(List.of());
     namedThrough = bookmark.map(Bookmark::latest).orElse(Time.NEVER);
     ahead = new Ahead(named, namedThrough);
-    Optional<Bookmark> here =
-        bookmark.filter(mark -> mark.log() == log.name() && mark.position() <= log.length());
+    Optional<Bookmark> here = bookmark.filter(mark -> mark.isPlaceIn(log));
     sent = here.map(Bookmark::position).orElse(0L);
     // What it had since its last progress is read again, unsent, for the next progress to name.
     position = sent - Math.min(here.map(Bookmark::fresh).orElse(0L), MAX_READ_AGAIN);
@@ -90,6 +94,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       position = read.isEmpty() ? end : position;
       for (AnswerLog.Stored stored : read) {
         position = stored.position() + 1;
+        summed = position;
+        sum = stored.sum();
         long covered = log.coveredAt(stored);
         if ((had == Time.NEVER || covered > had)
             && !log.hasExpired(stored.tuple().stamp())
@@ -196,6 +202,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   @Override
   public String cursor() {
+    if (summed != position && !log.isRemoved()) {
+      summed = position;
+      sum = log.sumOfFirst(position);
+    }
     return new Bookmark(
             log.program(),
             log.name(),
@@ -204,7 +214,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             through,
             named,
             namedThrough,
-            OptionalLong.of(fleet))
+            OptionalLong.of(fleet),
+            summed == position ? sum : AnswerLog.NO_SUM)
         .encode();
   }
 }

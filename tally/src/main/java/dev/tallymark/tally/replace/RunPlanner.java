@@ -14,6 +14,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
@@ -63,6 +64,9 @@ final class RunPlanner {
 
   /** A start makes a program costlier to plan than the draft that was accepted. */
   private static final long STEPS = 3L * CompileBudget.STEPS;
+
+  private static final String BESIDE_EARLIER_RULES =
+      ", beside the earlier rules for the rows that those were still waiting on";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
@@ -287,7 +291,7 @@ final class RunPlanner {
     Result<CompiledProgram> result =
         bounded(
             source,
-            STEPS * (1 + scope.predecessors().size()),
+            Math.max(STEPS, CompiledProgram.stepsFor(startPoint)),
             () ->
                 CompiledProgram.compile(
                     genesis, version.schemaRevision(), layout, source, startPoint));
@@ -300,8 +304,13 @@ final class RunPlanner {
     if (!(result.value().orElse(null) instanceof CompiledProgram compiled)) {
       return new Failure(
           subject
+              + (scope.predecessors().isEmpty() ? "" : BESIDE_EARLIER_RULES)
               + ", which cannot be planned"
-              + result.diagnostics().stream().findFirst().map(it -> ": " + it.message()).orElse("")
+              + result.diagnostics().stream()
+                  .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
+                  .findFirst()
+                  .map(it -> ": " + it.message())
+                  .orElse("")
               + (lacksSchema(result) && !fitsLaterSchema(version, program)
                   ? NewSource.OTHER_MEANING
                   : ""));
@@ -312,7 +321,7 @@ final class RunPlanner {
     }
     long since = compiled.lookBack().earliest();
     if (!compiled.lookBack().startPoint().scope().predecessors().isEmpty()) {
-      subject += ", beside the earlier rules for the rows that those were still waiting on";
+      subject += BESIDE_EARLIER_RULES;
     }
     if (!fleet.retention().hasAllSince(since)) {
       return new Failure(

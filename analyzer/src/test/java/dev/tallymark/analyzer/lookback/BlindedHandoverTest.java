@@ -1,0 +1,46 @@
+package dev.tallymark.analyzer.lookback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** An output may have blinded values from one rule and open ones from another. */
+class BlindedHandoverTest {
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  ".stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock)"))
+          .orElseThrow();
+  private static final String PARCELS =
+      "o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + WINDOW }.";
+  private static final String DEPOTS =
+      "o(d, t) :- scan{depot: d, at: t}, !{ scan{at: u}, t < u, u <= t + WINDOW }.";
+
+  @Test
+  void suchRulesCanFollowEachOther() {
+    List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS);
+    for (String before : versions) {
+      for (String after : versions) {
+        var old = new Predecessor(source(before, "24h"), 0, RunScope.WHOLE.tables(), 1000);
+        var start = new StartPoint(1000, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
+        var next = new Source("p", source(after, "12h"));
+
+        assertThat(Compiler.compile(SCHEMA, next, new Layout.Fleet(2), start).diagnostics())
+            .as("%s, then %s", before, after)
+            .isEmpty();
+      }
+    }
+  }
+
+  private static String source(String rules, String window) {
+    return ".decl o(what: symbol, at: time) .output o " + rules.replace("WINDOW", window);
+  }
+}
