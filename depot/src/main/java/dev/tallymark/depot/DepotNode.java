@@ -24,6 +24,7 @@ import dev.tallymark.node.link.RevisionReport;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -166,6 +167,17 @@ public final class DepotNode implements Depot {
   }
 
   @Override
+  public void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
+    submit(
+        new Request.NoteSources(news),
+        response ->
+            done.accept(
+                response instanceof Response.Sources(Map<String, String> ids)
+                    ? Optional.of(ids)
+                    : Optional.empty()));
+  }
+
+  @Override
   public boolean hasLedger() {
     return site != null && site.disclosure.hasLedger();
   }
@@ -272,6 +284,7 @@ public final class DepotNode implements Depot {
           new LaneFeeds(
               host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
       feeds.overhear(member::heardFromTwin);
+      feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
     }
 
     Optional<String> trouble() {
@@ -317,6 +330,9 @@ public final class DepotNode implements Depot {
     @Override
     public void committed() {
       committed.changed();
+      if (owner != null) {
+        owner.logCommitted();
+      }
     }
 
     @Override

@@ -11,7 +11,6 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
-import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +41,7 @@ final class Plans {
   private final Genesis genesis;
   private final Consumer<Map<Long, CompiledProgram>> replacing;
   private final CappedRules cappedRules;
-  private final Consumer<List<Suspended>> forbidding;
+  private final Consumer<CappedRules.Findings> forbidding;
   private final Clock node;
   private final Clock compiler;
   private final List<Clock> helpers = new ArrayList<>();
@@ -59,7 +58,7 @@ final class Plans {
       Host host,
       Genesis genesis,
       Consumer<Map<Long, CompiledProgram>> replacing,
-      Consumer<List<Suspended>> forbidding) {
+      Consumer<CappedRules.Findings> forbidding) {
     this.forbidding = forbidding;
     cappedRules = new CappedRules(genesis);
     this.replacing = replacing;
@@ -167,7 +166,7 @@ final class Plans {
           .ifPresent(plan -> replacements.put(program.id(), plan));
     }
     boolean someAreUnusable = fleet.runs().anyMatch(run -> !of(run).knowsOutputs());
-    List<Suspended> forbidden = cappedRules.brokenIn(fleet);
+    CappedRules.Findings forbidden = cappedRules.in(fleet);
     node.after(
         0,
         () -> {

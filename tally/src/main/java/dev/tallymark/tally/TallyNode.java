@@ -27,6 +27,7 @@ import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
@@ -41,6 +42,7 @@ import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,12 +85,16 @@ public final class TallyNode implements Tally {
   private final Questions questions;
   private final RestartRecovery recovery;
   private final Witnesses witnesses;
+  private final Isolation isolation;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
 
-  private List<Suspended> forbidden = List.of();
+  private CappedRules.Findings forbidden = new CappedRules.Findings(List.of(), List.of());
   private boolean forbidsAgain;
+
+  /** The authors whose guesses it is having counted. */
+  private final Set<String> charging = new HashSet<>();
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
@@ -105,6 +111,7 @@ public final class TallyNode implements Tally {
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
+    sites = new SiteReports(host, catalog);
     answers =
         new Answers(
             host,
@@ -112,7 +119,8 @@ public final class TallyNode implements Tally {
             catalog.current(),
             this::planOf,
             this::suspendHere,
-            this::stopEverywhere);
+            this::stopEverywhere,
+            sites::timeOfDay);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -123,6 +131,8 @@ public final class TallyNode implements Tally {
             place, new ShardThread(host, place, genesis, this::planOf, pool, propose, handover));
       }
     }
+    isolation = new Isolation(host.clock(), host.name());
+    isolation.follow(catalog.current());
     inquiries = new Inquiries(host, catalog, this::askTwin);
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
@@ -143,7 +153,7 @@ public final class TallyNode implements Tally {
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(
         lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
-    sites = new SiteReports(host, catalog);
+
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
     endPreviousRuns();
@@ -191,6 +201,12 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public void disclose(
+      Deployment program, String asker, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    disclosures.discloseRows(program, asker, rows, done);
+  }
+
+  @Override
   public void usage(Deployment program, Consumer<Usage> done) {
     AnswerLane lane = answers.in(program.priority());
     inquiries.meters(
@@ -215,6 +231,11 @@ public final class TallyNode implements Tally {
   @Override
   public Optional<String> suspended(Deployment program) {
     return answers.suspended(program);
+  }
+
+  @Override
+  public boolean isKnownToBeRemoved(Deployment program) {
+    return witnesses.haveSeenRemoved(program.origin());
   }
 
   @Override
@@ -275,6 +296,15 @@ public final class TallyNode implements Tally {
 
   @Override
   public Health health() {
+    Health readiness = readiness();
+    return readiness instanceof Health.Serving
+            && isolation.trouble(catalog.current()).orElse(null) instanceof String trouble
+        ? new Health.NotServing(trouble + ", so its subscribers may be getting nothing")
+        : readiness;
+  }
+
+  @Override
+  public Health readiness() {
     // Background programs may be behind for as long as others have work.
     return health(Lane.CRITICAL) instanceof Health.NotServing reason ? reason : health(Lane.NORMAL);
   }
@@ -347,6 +377,7 @@ public final class TallyNode implements Tally {
 
   private void follow(Fleet fleet) {
 
+    isolation.follow(fleet);
     answers.follow(fleet);
     recovery.follow(fleet);
     replacements.follow(fleet);
@@ -367,10 +398,15 @@ public final class TallyNode implements Tally {
   }
 
   /** It is repeated, since a twin may be on its way here, or be copied from one that still runs. */
-  private void forbid(List<Suspended> runs) {
-    forbidden = runs;
-    runs.forEach(this::suspendHere);
-    if (!runs.isEmpty() && !forbidsAgain) {
+  private void forbid(CappedRules.Findings findings) {
+    forbidden = findings;
+    findings.broken().forEach(this::suspendHere);
+    for (Change.ChargeGuesses charge : findings.charges()) {
+      if (charging.add(charge.author())) {
+        catalog.propose(charge, _ -> charging.remove(charge.author()));
+      }
+    }
+    if (!(findings.broken().isEmpty() && findings.charges().isEmpty()) && !forbidsAgain) {
       forbidsAgain = true;
       host.clock()
           .after(
@@ -422,7 +458,9 @@ public final class TallyNode implements Tally {
   private void receiveForward(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
+    isolation.heardFrom(from);
     if (route.to() == Route.ANSWERS) {
+      isolation.heardFromShard(route.from());
       answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
     } else {
       threadOf(route.receiver()).hand(twin -> twin.receive(route, from, Forward.read(in)));
@@ -457,6 +495,7 @@ public final class TallyNode implements Tally {
   private void receiveReply(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
+    isolation.heardFrom(from);
     threadOf(route.sender()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 

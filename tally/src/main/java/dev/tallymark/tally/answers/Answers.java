@@ -28,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -70,13 +71,14 @@ public final class Answers {
       Fleet fleet,
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended,
-      BiConsumer<Deployment, String> stopEverywhere) {
+      BiConsumer<Deployment, String> stopEverywhere,
+      Supplier<OptionalLong> sitesTime) {
     this.host = host;
     this.genesis = genesis;
     this.plans = plans;
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
-    clerk = new Clerk(host);
+    clerk = new Clerk(host, sitesTime);
     diskGuard =
         new DiskGuard(
             host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
@@ -165,6 +167,11 @@ public final class Answers {
     return logOf(program).highWaterFrom(newest);
   }
 
+  /** The later of this node's time of day and that of the sites. */
+  public long latestTimeOfDay() {
+    return clerk.latestTimeOfDay();
+  }
+
   /** Whether this node may have answers or progress of a program that its log has yet to get. */
   public boolean holdsBack(Deployment program) {
     return clerk.isFenced(program.origin())
@@ -230,6 +237,11 @@ public final class Answers {
 
   public long count(Deployment program) {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.length() : 0;
+  }
+
+  /** No subscriber of this node has had an answer or a progress past this time. */
+  public long highWater(Deployment program) {
+    return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.highWater() : Time.NEVER;
   }
 
   public long progress(Deployment program) {
