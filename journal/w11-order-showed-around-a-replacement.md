@@ -15,3 +15,7 @@
 **What is left.** A subscriber who reads a row with no time before the earlier version has derived it sees the later number. No fix is possible. Let d000 hold a fact after `T` from which the new version derives the row, and d001 one before `T` from which the old one does.
 While d001 is silent the fleet cannot tell this from a history without its fact, so the row must stream (B3, B7), and can only bear the new number. While d000 is silent instead, it can only bear the old one.
 So the same facts give either number, unless a silent depot may stop a program that streams. The row is true of both versions. A test in `VersionBoundariesTest` is marked as a known bug for it.
+
+## Attempts to break it
+
+`UnlikeVersionsTest` replaces rules with one derivation or several by each other, and resumes each: no row was lost or came twice. Reading the answer log showed no further fault. The refusal for expired answers was not attacked.

@@ -33,6 +33,13 @@ After that time it is dropped, so its look-back no longer brings a 422 to a repl
 
 **Cost.** Rules that never wait can now be evaluated beside their successor too, for one window. If they read facts that have expired, the replacement gets a 422 that names them. A start point may hold those times, which an earlier build cannot read.
 
+## Good versions were refused
+
+About one simulator seed in 600 had a program that was accepted alone, and could not be planned beside its predecessor. The budget was too small for the guards and copies, and is now eight drafts for each part, up to forty.
+The planner gave up after splitting eight relations that mix constants with blinded values, and a handover copies each. And an output with parcels from one rule and depots from another had to be kept on the shards; `RuleSorts` now keeps such rules apart.
+`BlindedHandoverTest` and `LongHandoverTest` show the last two, and seed 144 the first. The cost is that planning a hostile replacement can take 40 s of a worker.
+Seed 2000633 is still refused, with a 422 that names the handover: its recursion matches a table's parcels with blinded ones inside a threshold. We did not find a plan for it.
+
 ## What cannot be fixed
 
 - **A row that says nothing of its time,** as in `seen(parcel)`. The new rules derive it from a fact of last year, and the old ones from a fact of next year. No running program needed the first fact, so it never left its depot (B6) and may have expired (R1).

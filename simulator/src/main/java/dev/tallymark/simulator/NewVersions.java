@@ -149,10 +149,10 @@ final class NewVersions {
         });
   }
 
-  /** The compiler may refuse a version beside its predecessors, though it accepts each alone. */
+  /** Beside its predecessors, a version may have to match a blinded value with an open one. */
   private boolean mayKeepFromStarting(String reason) {
     Retention retention = cluster.newestFleet().retention();
-    return reason.contains("cannot be planned")
+    return reason.contains("cannot be planned: a blinded value cannot be matched with an open one")
         || (reason.contains("expired")
             && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent()));
   }

@@ -2,7 +2,9 @@ package dev.tallymark.tally;
 
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.twin.Preview;
@@ -30,6 +32,7 @@ final class HeldAnswers {
 
   private final Inquiries inquiries;
   private final Planned planned;
+  private final Tenure tenure;
   private final Disclosures disclosures;
   private final String asker;
   private final Consumer<Optional<Tally.Held>> done;
@@ -39,6 +42,7 @@ final class HeldAnswers {
   HeldAnswers(
       Inquiries inquiries,
       Planned planned,
+      Tenure tenure,
       Disclosures disclosures,
       String asker,
       Consumer<Optional<Tally.Held>> done) {
@@ -46,6 +50,7 @@ final class HeldAnswers {
     this.asker = asker;
     this.inquiries = inquiries;
     this.planned = planned;
+    this.tenure = tenure;
     this.done = done;
     planned.genesis().fleet().shards().forEach(_ -> inputs.add(new ArrayList<>()));
   }
@@ -126,6 +131,9 @@ final class HeldAnswers {
     Item.Derived item = sent.item();
     Send send = planned.send(item.stage(), item.send());
     if (send instanceof Send.Answer answer) {
+      if (!isOwed(item.tuple().stamp())) {
+        return;
+      }
       byte[] values = item.tuple().values();
       rows.putIfAbsent(
           new Identity(answer.output(), ByteBuffer.wrap(values)),
@@ -133,6 +141,12 @@ final class HeldAnswers {
     } else {
       planned.route(send, item.tuple(), shard -> inputs.get(shard).add(item));
     }
+  }
+
+  /** A plan whose rows fix their stamps derives some from before its start, and after its end. */
+  private boolean isOwed(long stamp) {
+    return tenure.includes(stamp)
+        && (stamp == Time.NEVER || stamp > planned.program().startPoint().start());
   }
 
   private int targetOf(Item.Derived item) {

@@ -190,13 +190,18 @@ public final class TallyNode implements Tally {
     if (suspended(program).isPresent()) {
       done.accept(Optional.of(new Held(List.of(), false)));
     } else {
-      // The version that progress has reached.
-      Deployment run =
-          program.earlierRuns().stream()
-              .filter(one -> answers.progress(program) < one.tenure().until())
-              .findFirst()
-              .orElse(program);
-      new HeldAnswers(inquiries, planOf(run), disclosures, asker, done).gather();
+      List<Deployment> owing =
+          program.versionRuns().stream()
+              .filter(
+                  run ->
+                      run.id() == program.id() || answers.progress(program) < run.tenure().until())
+              .toList();
+      HeldVersions.gather(
+          owing,
+          (run, then) ->
+              new HeldAnswers(inquiries, planOf(run), run.tenure(), disclosures, asker, then)
+                  .gather(),
+          done);
     }
   }
 

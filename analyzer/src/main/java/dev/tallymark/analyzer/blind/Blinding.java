@@ -22,8 +22,8 @@ public final class Blinding {
   /** One process refuses what this fleet would. */
   private static final Layout.Fleet SEVERAL_SHARDS = new Layout.Fleet(4);
 
-  /** Each round settles one relation that has both open and blinded values. */
-  private static final int MOST_ROUNDS = 8;
+  /** Each round settles one relation that has both open and blinded values. A run has several copies of each, if it takes over from earlier versions. */
+  private static final int MOST_ROUNDS = 100;
 
   /** The rest of the planner, which knows nothing of tokens but what not to move to the shards. */
   public interface Planning {

@@ -125,13 +125,13 @@ public final class Handover {
     var all = new ArrayList<>(rules);
     Program program = own.program();
     program.rules().forEach(rule -> all.add(ScopedProgram.renamed(rule, ownNames)));
-    var heads = new BlindedHeads(relations, List.copyOf(all));
-    meetings.forEach(meeting -> all.addAll(rulesOf(meeting, heads)));
+    var sorts = new RuleSorts(relations, List.copyOf(all));
+    meetings.forEach(meeting -> all.addAll(rulesOf(meeting, sorts)));
     ownNames.forEach(
         (output, name) -> {
-          Collection<List<Rule>> sorts = heads.rulesOf(name).values();
-          if (sorts.size() > 1) {
-            sorts.forEach(sort -> all.addAll(withHead(output, sort)));
+          Collection<List<Rule>> itsRules = sorts.of(name, name).values();
+          if (itsRules.size() > 1) {
+            itsRules.forEach(sort -> all.addAll(withHead(output, sort)));
           } else {
             all.add(ScopedProgram.copy(program.relation(output), name));
           }
@@ -140,9 +140,9 @@ public final class Handover {
   }
 
   /** A token cannot be compared with an open value, so only rules of one sort meet. */
-  private List<Rule> rulesOf(Meeting meeting, BlindedHeads heads) {
-    Map<BitSet, List<Rule>> open = heads.rulesOf(meeting.open);
-    Map<BitSet, List<Rule>> early = heads.rulesOf(meeting.early);
+  private List<Rule> rulesOf(Meeting meeting, RuleSorts sorts) {
+    Map<BitSet, List<Rule>> open = sorts.of(meeting.open, meeting.early);
+    Map<BitSet, List<Rule>> early = sorts.of(meeting.early, meeting.open);
     if (open.size() == 1 && open.keySet().equals(early.keySet())) {
       return List.of(join(meeting.output, meeting.open, meeting.early));
     }
@@ -150,7 +150,7 @@ public final class Handover {
     open.forEach(
         (sort, itsRules) -> {
           if (early.get(sort) instanceof List<Rule> ownRules) {
-            String suffix = "/blinded in " + sort;
+            String suffix = "/open in " + sort;
             declare(meeting.open + suffix, own.program().relation(meeting.output));
             declare(meeting.early + suffix, own.program().relation(meeting.output));
             made.addAll(withHead(meeting.open + suffix, itsRules));

@@ -40,6 +40,23 @@ class BlindedHandoverTest {
     }
   }
 
+  @Test
+  void manyOutputsMayHaveConstantsAmongTheirBlindedValues() {
+    var rules = new StringBuilder();
+    for (int i = 0; i < 4; i++) {
+      rules.append(
+          source(PARCELS + DEPOTS.replace("o(d,", "o(\"all\","), "WINDOW")
+              .replace("o(", "o" + i + "(")
+              .replace(".output o ", ".output o" + i + " "));
+    }
+    var old =
+        new Predecessor(rules.toString().replace("WINDOW", "24h"), 0, RunScope.WHOLE.tables(), 1000);
+    var start = new StartPoint(1000, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
+    var next = new Source("p", rules.toString().replace("WINDOW", "12h"));
+
+    assertThat(Compiler.compile(SCHEMA, next, new Layout.Fleet(2), start).diagnostics()).isEmpty();
+  }
+
   private static String source(String rules, String window) {
     return ".decl o(what: symbol, at: time) .output o " + rules.replace("WINDOW", window);
   }

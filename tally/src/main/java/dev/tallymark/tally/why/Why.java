@@ -152,9 +152,7 @@ public final class Why {
               rows -> isDerivedByThisVersion(probe, rows) || rows.size() > MAX_VERDICT_ROWS);
       answers = probe.answers(outcome.rows());
       if (!answers.isEmpty() && !isDerivedByThisVersion(probe, outcome.rows())) {
-        // The row belongs to the time of an earlier version, whose rules decide it.
-        return new Why(caller, deployment, versionAt(probe.stamp(outcome.rows())))
-            .probe(output, row, log);
+        return byEarlierVersion(probe, probe.stamp(outcome.rows()), output, row, log);
       }
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
       if (answers.isEmpty()) {
@@ -182,6 +180,58 @@ public final class Why {
       }
     }
     return derived(output, answers, tree);
+  }
+
+  /** This version derives the row in the time of an earlier one, whose rules decide it there. */
+  private Explanation byEarlierVersion(
+      VerdictProbe probe,
+      long stamp,
+      Relation output,
+      SortedMap<Integer, Term> row,
+      LoggedAnswers log) {
+    var earlier = new Why(caller, deployment, versionAt(stamp));
+    Explanation found = earlier.probe(output, row, log);
+    long end = earlier.end();
+    if (!isRuledOut(found) && earlier.derivedAt <= end) {
+      return found;
+    }
+    // The probe has shown only the derivation that it met first.
+    var fromItsTime = new StartPoint(version.from(), covered.since(), covered.scope());
+    ProbeRows later =
+        new Probes(caller, deployment, probes.source(), fromItsTime)
+            .run(
+                probe.program(),
+                Time.NEVER,
+                rows -> probe.isDerived(rows) || rows.size() > MAX_VERDICT_ROWS)
+            .rows();
+    if (isDerivedByThisVersion(probe, later)) {
+      derivedAt = probe.stamp(later);
+      return derived(output, probe.answers(later), new ProofTree(subject, ticks()));
+    }
+    if (later.size() > MAX_VERDICT_ROWS) {
+      throw tooMany("candidates");
+    }
+    if (isRuledOut(found)) {
+      return found;
+    }
+    String between =
+        "Version %d derives this row only after its end at %d, and version %d before its beginning."
+            .formatted(earlier.version.number(), end, version.number());
+    throw log.progress() < earlier.derivedAt
+        ? new QuestionFailed(
+            QuestionFailed.Kind.UNAVAILABLE,
+            between + " Ask again when `progress` has passed " + earlier.derivedAt + ".")
+        : new QuestionFailed(
+            QuestionFailed.Kind.REFUSED, between + " It is not among the answers that are kept.");
+  }
+
+  private long end() {
+    return new Timeline(deployment.fullHistory(fleet.revisions()))
+        .periods().stream()
+            .filter(period -> period.version().number() == version.number())
+            .mapToLong(period -> period.tenure().until())
+            .findAny()
+            .orElse(Time.FOR_EVER);
   }
 
   /**

@@ -18,19 +18,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/**
- * Sorts a relation's rules by the columns in which they give blinded values. An output may have
- * rules of several sorts, but a relation that is kept away from the depots may not.
- */
-final class BlindedHeads {
+/** Follows the symbols of some columns of the streams into the heads of rules. */
+final class SymbolFlow {
   private final Map<String, Relation> relations;
-  private final List<Rule> rules;
+  private final Predicate<Column> isSource;
   private final Map<String, BitSet> derived = new HashMap<>();
 
-  BlindedHeads(Map<String, Relation> relations, List<Rule> rules) {
+  SymbolFlow(Map<String, Relation> relations, List<Rule> rules, Predicate<Column> isSource) {
     this.relations = relations;
-    this.rules = rules;
+    this.isSource = isSource;
     for (boolean grown = true; grown; ) {
       grown = false;
       for (Rule rule : rules) {
@@ -42,55 +40,46 @@ final class BlindedHeads {
     }
   }
 
-  SequencedMap<BitSet, List<Rule>> rulesOf(String relation) {
-    var sorted = new LinkedHashMap<BitSet, List<Rule>>();
-    for (Rule rule : rules) {
-      if (rule.head().relation().equals(relation)) {
-        sorted.computeIfAbsent(columnsOf(rule), _ -> new ArrayList<>()).add(rule);
-      }
-    }
-    return sorted;
-  }
-
-  private BitSet columnsOf(Rule rule) {
-    var blinded = new HashSet<Term>();
-    for (int known = -1; known < blinded.size(); ) {
-      known = blinded.size();
+  /** The columns of its head that can have such a symbol. */
+  BitSet columnsOf(Rule rule) {
+    var reached = new HashSet<Term>();
+    for (int known = -1; known < reached.size(); ) {
+      known = reached.size();
       for (Literal literal : rule.body()) {
         if (literal instanceof Literal.Atom atom) {
           for (int i = 0; i < atom.arguments().size(); i++) {
-            if (atom.arguments().get(i) instanceof Term.Variable && isBlinded(atom.relation(), i)) {
-              blinded.add(atom.arguments().get(i));
+            if (atom.arguments().get(i) instanceof Term.Variable && isReached(atom.relation(), i)) {
+              reached.add(atom.arguments().get(i));
             }
           }
         } else if (literal instanceof Literal.Comparison equal
             && equal.operator() == Literal.Operator.EQUAL) {
-          pass(equal.left(), equal.right(), blinded);
-          pass(equal.right(), equal.left(), blinded);
+          pass(equal.left(), equal.right(), reached);
+          pass(equal.right(), equal.left(), reached);
         }
       }
     }
     var columns = new BitSet();
     for (int i = 0; i < rule.head().arguments().size(); i++) {
-      columns.set(i, isBlinded(rule.head().arguments().get(i), blinded));
+      columns.set(i, isReached(rule.head().arguments().get(i), reached));
     }
     return columns;
   }
 
-  private static void pass(Term from, Term to, Set<Term> blinded) {
-    if (to instanceof Term.Variable && isBlinded(from, blinded)) {
-      blinded.add(to);
+  private static void pass(Term from, Term to, Set<Term> reached) {
+    if (to instanceof Term.Variable && isReached(from, reached)) {
+      reached.add(to);
     }
   }
 
-  private static boolean isBlinded(Term term, Set<Term> blinded) {
-    return term.type() == Type.SYMBOL && Variables.of(term).stream().anyMatch(blinded::contains);
+  private static boolean isReached(Term term, Set<Term> reached) {
+    return term.type() == Type.SYMBOL && Variables.of(term).stream().anyMatch(reached::contains);
   }
 
-  private boolean isBlinded(String name, int column) {
+  private boolean isReached(String name, int column) {
     Relation relation = requireNonNull(relations.get(name));
     return relation.kind() instanceof Relation.Derived
         ? derived.getOrDefault(name, new BitSet()).get(column)
-        : relation.columns().get(column).role() == Column.Role.BLINDED;
+        : relation.kind() instanceof Relation.Stream && isSource.test(relation.columns().get(column));
   }
 }

@@ -1,0 +1,114 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import dev.tallymark.tally.why.Explanation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** {@code held} and {@code why} go by the version whose time a row belongs to. */
+class QuestionsAcrossVersionsTest {
+  private static final String SCHEMA =
+      ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol)";
+
+  @Test
+  void heldRowsAreThoseThatComeOnBothSidesOfAReplacement() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    var ann = new Reviser(fleet, "t0");
+    String quiet =
+        """
+        .decl o(parcel: symbol, at: time) .output o
+        o(p, t) :- scan{parcel: p, at: t, status: "%s"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 2h }.
+        """;
+    ann.replace(ann.deploy("p", quiet.formatted("arrive")), quiet.formatted("depart"), 10 * HOUR);
+    for (String status : List.of("arrive", "depart")) {
+      fleet.scan("early " + status, "d000", HOUR, status);
+      fleet.scan("late " + status, "d000", 20 * HOUR, status);
+    }
+    fleet.close(30 * HOUR, "d000");
+    fleet.settle();
+    var replies = new ArrayList<Optional<Tally.Held>>();
+    fleet.tally("t1").call(node -> node.held(ann.now("p"), replies::add));
+    fleet.settle();
+    fleet.close(30 * HOUR, "d001");
+
+    Tally.Held held = replies.getFirst().orElseThrow();
+    assertThat(held.complete()).isTrue();
+    assertThat(held.rows())
+        .map(row -> Values.decode(row.values()))
+        .hasSize(2)
+        .containsExactlyInAnyOrderElementsOf(fleet.answers("t1", ann.now("p")));
+  }
+
+  @Test
+  void aRowThatFellBetweenTwoVersionsIsNotCalledAnAnswer() {
+    QuestionFleet fleet = replaced();
+    scan(fleet, 500, "arrive");
+    scan(fleet, 1500, "depart");
+    fleet.closeAll(9000, "d000", "d001", "d002");
+    fleet.world.run(5_000);
+
+    assertThatThrownBy(() -> why(fleet)).hasMessageContaining("not among the answers");
+  }
+
+  @Test
+  void aDerivationBeforeTheReplacementHidesNoLaterOne() {
+    QuestionFleet fleet = replaced();
+    fleet.catalog.apply(new Change.ResumeProgram(now(fleet).id(), 0, Optional.empty()));
+    fleet.world.run(5_000);
+    scan(fleet, 500, "arrive");
+    scan(fleet, 1500, "arrive");
+
+    assertThat(why(fleet).verdict()).isEqualTo(Explanation.Verdict.DERIVED);
+  }
+
+  private static QuestionFleet replaced() {
+    var fleet = new QuestionFleet(1, SCHEMA, Map.of(), 1);
+    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
+    Deployment first = fleet.deploy("p", seen.formatted("depart"), StartPoint.BEGINNING);
+    var next =
+        new NewSource(
+            "p",
+            first.origin(),
+            seen.formatted("arrive"),
+            0,
+            LocalWork.AT_DEPOTS,
+            OptionalLong.of(1000),
+            "ann",
+            0);
+    fleet.world.run(5_000);
+    ReplaceOutcome outcome =
+        fleet.await(
+            (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
+    assertThat(outcome).isEqualTo(Reviser.done(1000, "p"));
+    return fleet;
+  }
+
+  private static void scan(QuestionFleet fleet, long at, String status) {
+    fleet.play(new Fact("scan", "d000", at, List.of("A", "d000", at, status)));
+  }
+
+  private static Explanation why(QuestionFleet fleet) {
+    return fleet.why(now(fleet), "o", Map.of("parcel", "A"));
+  }
+
+  private static Deployment now(QuestionFleet fleet) {
+    return requireNonNull(fleet.catalog.fleet().programs().get("p"));
+  }
+}
