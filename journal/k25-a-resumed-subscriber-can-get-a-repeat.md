@@ -10,7 +10,7 @@ That covers every restart on the same disk, and another node whenever no answer 
 
 **Tests.** `RepeatAfterResumingTest`, and a mutant.
 
-**Cost.** Nine more bytes for each stored answer, and eleven more characters in a cursor. A log from before the upgrade gets a random sum, so it matches only itself. Two different sets with one sum would lose an answer, once in 2^64 resumptions.
+**Cost.** Nine more bytes for each stored answer, and twelve more characters in a cursor. A log from before the upgrade gets a random sum, so it matches only itself. Two different sets with one sum would lose an answer, once in 2^64 resumptions.
 
 **What is left, and cannot be fixed.** A node that is cut off from the other tally nodes must go on streaming and telling `progress` (B3, P5), and may then die. Only the cursor can tell the next node what was delivered.
 With `n` depots that each have one answer ahead of `progress`, that can be any of 2^n sets, and a cursor has a fixed size. So two sets share a cursor, and since nothing may be lost, one of the two subscribers gets a repeat. A test is marked as a known bug for it.

@@ -100,8 +100,9 @@ public final class TallyNode implements Tally {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
   }
 
-  public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
-    this.host = host;
+  public TallyNode(Host machine, Genesis genesis, Catalog catalog, long heapBytes) {
+    // Tally nodes take each other's tuples and answers by a program's id alone.
+    host = machine.hearingOnly(catalog::sharesHistoryWith);
     this.catalog = catalog;
 
     genesis.schemas().follow(catalog);
@@ -128,7 +129,9 @@ public final class TallyNode implements Tally {
         var place = new LaneShard(lane, shard);
         Kennel pool = requireNonNull(pools.get(lane));
         shards.put(
-            place, new ShardThread(host, place, genesis, this::planOf, pool, propose, handover));
+            place,
+            new ShardThread(
+                host, place, genesis, this::planOf, pool, propose, this::resume, handover));
       }
     }
     isolation = new Isolation(host.clock(), host.name());
@@ -396,6 +399,10 @@ public final class TallyNode implements Tally {
         .caughtUpInNewLanes()
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));
     host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
+  }
+
+  private void resume(Deployment program) {
+    restarts.resume(program);
   }
 
   private void replacePlans(Map<Long, CompiledProgram> newPlans) {

@@ -9,14 +9,11 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -80,6 +77,7 @@ final class SymbolFlow {
     Relation relation = requireNonNull(relations.get(name));
     return relation.kind() instanceof Relation.Derived
         ? derived.getOrDefault(name, new BitSet()).get(column)
-        : relation.kind() instanceof Relation.Stream && isSource.test(relation.columns().get(column));
+        : relation.kind() instanceof Relation.Stream
+            && isSource.test(relation.columns().get(column));
   }
 }

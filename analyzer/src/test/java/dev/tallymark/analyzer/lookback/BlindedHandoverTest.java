@@ -50,7 +50,8 @@ class BlindedHandoverTest {
               .replace(".output o ", ".output o" + i + " "));
     }
     var old =
-        new Predecessor(rules.toString().replace("WINDOW", "24h"), 0, RunScope.WHOLE.tables(), 1000);
+        new Predecessor(
+            rules.toString().replace("WINDOW", "24h"), 0, RunScope.WHOLE.tables(), 1000);
     var start = new StartPoint(1000, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
     var next = new Source("p", rules.toString().replace("WINDOW", "12h"));
 

@@ -198,7 +198,7 @@ public final class Why {
     // The probe has shown only the derivation that it met first.
     var fromItsTime = new StartPoint(version.from(), covered.since(), covered.scope());
     ProbeRows later =
-        new Probes(caller, deployment, probes.source(), fromItsTime)
+        new Probes(caller, deployment, probes.source(), fromItsTime, probes.hidden())
             .run(
                 probe.program(),
                 Time.NEVER,
