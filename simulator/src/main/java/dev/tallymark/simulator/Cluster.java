@@ -115,6 +115,10 @@ final class Cluster {
     return depots.values().stream().anyMatch(DepotRecord::isLost);
   }
 
+  boolean isAdmitted(String depot) {
+    return newestFleet().sites().get(depot) instanceof Site site && site.joinedAt().isPresent();
+  }
+
   boolean isWrittenOff(String depot) {
     return newestFleet().sites().get(depot) instanceof Site site && site.isWrittenOff();
   }

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -37,9 +38,12 @@ record Heard(List<Fact> facts, SortedMap<String, List<Long>> closes, long horizo
     return new Heard(facts, closes, horizon);
   }
 
-  /** How far every depot had closed every stream. */
-  long through() {
-    return closes.values().stream().flatMap(List::stream).reduce(Time.FOR_EVER, Math::min);
+  /** How far each of these depots had closed every stream. */
+  long through(Predicate<String> depots) {
+    return closes.entrySet().stream()
+        .filter(depot -> depots.test(depot.getKey()))
+        .flatMap(depot -> depot.getValue().stream())
+        .reduce(horizon, Math::min);
   }
 
   Cut cut(int streams) {

@@ -150,9 +150,9 @@ final class Silence {
       if (judge.isRemoved()) {
         return Stream.empty();
       }
-      if (subscriber.progress() < Math.min(fromAll.through(), fromAll.horizon())
-          && hasSavedHoliday(judge)) {
-        return Stream.of(subscriber + " is short of " + fromAll.through());
+      long closed = fromAll.through(name -> !cluster.isWrittenOff(name));
+      if (subscriber.progress() < closed && hasSavedHoliday(judge)) {
+        return Stream.of(subscriber + " is short of " + closed);
       }
       return dueFor(judge).stream()
           .filter(

@@ -399,7 +399,9 @@ public final class Simulation {
                     .map(script -> script.depot().name())));
     if (!shape.wallClock()) {
       List<Scanner> closing =
-          scanners.values().stream().filter(one -> others.contains(one.depot())).toList();
+          scanners.values().stream()
+              .filter(one -> !one.depot().equals(silence.depot()) && cluster.isAdmitted(one.depot().name()))
+              .toList();
       closing.forEach(scanner -> scanner.close(Workload.LAST, Scanner.ALL_STREAMS, () -> {}));
       await(
           "a silent depot holds up no call at the others",
