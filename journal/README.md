@@ -250,6 +250,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D14: answers could not be derived again after 64 versions](d14-old-versions-were-forgotten.md)
 - [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
 - [M2: lesser promises that are still broken](m2-lesser-broken-promises.md): none is fixed, and most have a test that is expected to fail.
+- [M4: what the simulator let through](m4-the-simulators-excuses.md)
+- [The simulator's campaigns after the fixes](simulator-campaigns-after-the-fixes.md)
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)

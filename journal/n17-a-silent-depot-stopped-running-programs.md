@@ -6,7 +6,7 @@
 
 **Fix.** Every arrangement is fed until its last reader has left it. A depot that may go on, and has stood at one place for 10 s, is no longer waited for.
 
-**Test.** `NoBarrierTest` demands answers during the silence: in both cases, and after each of a random series of deploys, outages, restarts and changes of priority. The seeds of the simulator still demand them only after healing.
+**Test.** `NoBarrierTest` demands answers during the silence: in both cases, and after each of a random series of deploys, outages, restarts and changes of priority. The simulator's drills keep a depot silent when all else has healed, and demand every answer that one engine can give without it.
 
 **Cost.** During a burst of deploys, arrangements are backfilled that will soon be replaced. That was not measured.
 
