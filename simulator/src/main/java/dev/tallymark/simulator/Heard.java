@@ -2,7 +2,6 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 

@@ -400,7 +400,10 @@ public final class Simulation {
     if (!shape.wallClock()) {
       List<Scanner> closing =
           scanners.values().stream()
-              .filter(one -> !one.depot().equals(silence.depot()) && cluster.isAdmitted(one.depot().name()))
+              .filter(
+                  one ->
+                      !one.depot().equals(silence.depot())
+                          && cluster.isAdmitted(one.depot().name()))
               .toList();
       closing.forEach(scanner -> scanner.close(Workload.LAST, Scanner.ALL_STREAMS, () -> {}));
       await(
