@@ -16,3 +16,6 @@ and the jqwik properties drew a new seed each time, so either could meet an old 
 but none has been seen to, and a retry would accept what they are meant to catch.
 
 **What it cost.** `bin/test` no longer tries new inputs for the properties and the fuzzer on each run. `bin/fuzz` still draws a new seed.
+
+**Review.** The changes to `AccessIT`, `SilentSiteIT` and `FuzzTest` are as strict as what they replaced. That to `ProxyServerTest` was not: it excused messages that the proxy failed to deliver, and more are overtaken than the order has falls.
+It now demands that none of the flood is undelivered, that a tenth is overtaken, and the 50 falls.

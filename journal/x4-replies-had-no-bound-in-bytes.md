@@ -17,3 +17,16 @@ Unread replies to 1,500 calls of `held`, and to 400 for a large program, ended n
 But 200 audits at once of facts that had come in one request of 4 MB ended a depot with 128 MiB. A page has a whole entry of the log, and all were read before the first was counted.
 
 A depot now reads one page at a time (`ReadTurns`), which `LongRepliesIT` shows. So while a page waits for a partner that is down, the other audits wait behind it.
+
+Later attacks found the same fault in requests, which were counted by their length alone:
+
+| who | what | ended |
+| --- | --- | --- |
+| an analyst | 100 calls of `why`, each with 85,000 empty objects, whose trees were kept while they waited | a tally node with 256 MiB |
+| a scanner | 250 closes that each name 16,000 streams | a depot with 64 MiB |
+| a scanner | one body of 16 MB with an unknown column, or some dozens of long lines at once, which were kept in several growing copies | the same |
+
+A body's tree now counts as a part of it, what has to be kept lies in small pieces (`BodyPieces`), and a long line leaves no copy behind. `LongRepliesIT` shows it. Such calls may now get 429.
+One analyst could also keep every other from counting at a depot, since a second count got 429. Names now take turns (`ApiTest`).
+
+These ended no node: trials and rules with many symbols just under the limit, floods of unknown tokens, of snapshots, of late facts and of blank lines, 40 large deploys at once, and 100 calls of `why` with long values.

@@ -19,3 +19,5 @@ The row of a `why` is charged as a guess, and rules that take a blinded value ap
 
 **Cost.** A cap, the fleet's too, suspends analysts' running programs that test a prefix. The catalog does not know who is an admin by OIDC, so their earlier programs are suspended as well.
 The constants of a program that was added before the cap are charged when the cap is set, and one that has more than its author has guesses left is suspended (`LateCapTest`).
+
+Eighteen more shapes of rule, each as a program and as a question, got 403 or 422 under a cap. They went through negations, late streams, tables, disjunctions, aggregates and open columns.

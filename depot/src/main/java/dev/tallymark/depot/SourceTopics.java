@@ -18,8 +18,8 @@ import java.util.random.RandomGenerator;
  * earlier build stores like any other.
  */
 record SourceTopics(Log log, Lead lead, RandomGenerator random) {
-  /** Beyond this many, the one that was noted first is forgotten. */
-  private static final int MAX_TOPICS = 256;
+  /** Enough for about a hundred. Every call copies them all, so beyond it the oldest go. */
+  private static final int MAX_BYTES = 8 << 10;
 
   private static final long NO_PROGRAM = Long.MAX_VALUE;
 
@@ -31,7 +31,7 @@ record SourceTopics(Log log, Lead lead, RandomGenerator random) {
             .orElseGet(LinkedHashMap::new);
     if (!ids.entrySet().containsAll(news.entrySet())) {
       news.forEach(ids::putLast);
-      while (ids.size() > MAX_TOPICS) {
+      while (write(ids, new Out()).toBytes().length > MAX_BYTES) {
         ids.pollFirstEntry();
       }
       append(write(ids, new Out()).toBytes());

@@ -37,6 +37,14 @@ class SourceTopicsTest {
     assertThat(note("d000-a", Map.of())).isEqualTo(Map.of("g/scans", "second", "g/holds", "only"));
   }
 
+  @Test
+  void aScannerCannotMakeThemLarge() {
+    for (int i = 0; i < 20; i++) {
+      note("d000-a", Map.of("g/" + i, "x".repeat(2_000)));
+    }
+    assertThat(note("d000-b", Map.of())).containsOnlyKeys("g/16", "g/17", "g/18", "g/19");
+  }
+
   private Map<String, String> note(String member, Map<String, String> news) {
     var replies = new ArrayList<Optional<Map<String, String>>>();
     fleet.member(member).call(node -> node.noteSources(news, replies::add));

@@ -149,7 +149,7 @@ final class HistoryLoad {
         throw new Failure(
             Exit.NO,
             depots.get(i)
-                + " closes by the clock, so its history would be late. Nothing was sent. Found a fleet with `--clock manual` to load history into it."
+                + " closes by the clock, so its history would be late. Nothing was sent. If an earlier load of these files ran to its end, all is stored. Otherwise found a fleet with `--clock manual` to load history into it."
                 + " Where answers have relied on those times, --keep-late puts it in the streams' _late companions.");
       }
     }

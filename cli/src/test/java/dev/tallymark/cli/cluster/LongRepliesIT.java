@@ -1,5 +1,7 @@
 package dev.tallymark.cli.cluster;
 
+import java.util.concurrent.CompletableFuture;
+import java.net.http.HttpRequest.BodyPublishers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -249,6 +251,30 @@ class LongRepliesIT {
                 .filter(line -> line.contains("PPPP"))
                 .count())
         .isEqualTo(25);
+  }
+
+  @Test
+  void bodiesThatTakeManyTimesTheirLengthEndNoNode() throws Exception {
+    Node depot = cluster.node("d000-b");
+    String unknownColumn = "{\"k\": \"%s\"}\n".formatted("x".repeat(900_000));
+    atOnce(30, depot, "/v1/facts/scan", unknownColumn.repeat(3));
+    atOnce(1, depot, "/v1/facts/scan", unknownColumn.repeat(18));
+    String streams = "{\"through\": 1, \"streams\": [%s\"a\"]}".formatted("\"a\",".repeat(16_000));
+    atOnce(200, depot, "/v1/close", streams);
+    deploy("asked", ".decl o(n: number) .output o o(1).", 1);
+    String row = "{\"relation\": \"o\", \"row\": {\"n\": [%s{}]}}".formatted("{},".repeat(85_000));
+    atOnce(100, tally, "/v1/programs/asked/why", row);
+  }
+
+  private static void atOnce(int calls, Node node, String path, String body) throws Exception {
+    var request = node.request(path).POST(BodyPublishers.ofString(body)).build();
+    var replies =
+        IntStream.range(0, calls)
+            // A node may hang up on a body that it has refused.
+            .mapToObj(_ -> node.http().sendAsync(request, BodyHandlers.discarding()).handle((reply, _) -> reply == null ? 429 : reply.statusCode()))
+            .toList();
+    assertThat(replies.stream().map(CompletableFuture::join)).as(path).isSubsetOf(400, 429, 503);
+    assertThat(node.listens()).as(path).isTrue();
   }
 
   @Test

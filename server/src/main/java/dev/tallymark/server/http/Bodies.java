@@ -6,7 +6,6 @@ import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
-import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +27,8 @@ public final class Bodies {
   /** An analyst may hold one part in so many of the budget, which leaves room for the others. */
   private static final int ANALYST_SHARES = 4;
 
+  private static final int HEAP_BYTES_PER_NODE = 128;
+
   private final Budget budget;
   private final Map<String, Long> heldByAnalyst = new HashMap<>();
 
@@ -37,12 +38,31 @@ public final class Bodies {
 
   /** For a small body that is one JSON object. */
   public void object(Exchange exchange, int limit, Consumer<JsonNode> then) {
-    whole(exchange, limit, bytes -> then.accept(parseObject(bytes)));
+    whole(
+        exchange,
+        limit,
+        bytes -> {
+          JsonNode object = parseObject(bytes);
+          // A handler may keep the tree while it waits, and that can be thirty times its text.
+          long tree = HEAP_BYTES_PER_NODE * nodesOf(object);
+          requireRoom(exchange, tree);
+          take(exchange, tree);
+          exchange.whenFinished(() -> take(exchange, -tree));
+          then.accept(object);
+        });
+  }
+
+  private static long nodesOf(JsonNode node) {
+    long nodes = 1;
+    for (JsonNode child : node) {
+      nodes += nodesOf(child);
+    }
+    return nodes;
   }
 
   void whole(Exchange exchange, int limit, Consumer<byte[]> then) {
-    var body = new ByteArrayOutputStream();
-    stream(exchange, limit, body::writeBytes, () -> then.accept(body.toByteArray()));
+    var body = new BodyPieces();
+    stream(exchange, limit, piece -> body.add(piece, 0, piece.length), () -> then.accept(body.takeJoined()));
   }
 
   /** Hands on each piece as it comes. The bytes count until the exchange is finished. */

@@ -1,5 +1,7 @@
 package dev.tallymark.server.http;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Recount;
 import dev.tallymark.seal.In;
@@ -22,7 +24,10 @@ final class CountCalls {
 
   private final DepotCalls depot;
   private final Supervisor<Depot> supervisor;
-  private boolean counting;
+  private final ReadTurns turns = new ReadTurns();
+
+  /** The names that have a count under way or waiting. One each, so none keeps the others out. */
+  private final Set<String> callers = new HashSet<>();
 
   private record Question(int stream, long through, long askedNanos) {}
 
@@ -40,15 +45,15 @@ final class CountCalls {
         Times.ofQuery(exchange.query("through").orElse(""))
             .orElseThrow(() -> new Problem(400, "`through` must be " + Times.FORMS + "."));
     Optional<Recount> from = exchange.query("from").map(CountCalls::decode);
-    if (counting) {
+    String caller = exchange.bearer().name();
+    if (!callers.add(caller)) {
       throw Problem.overloaded();
     }
-    counting = true;
-    exchange.whenFinished(() -> counting = false);
-    proceed(
-        new Session<>(exchange, supervisor),
-        new Question(stream, through, System.nanoTime()),
-        from);
+    exchange.whenFinished(() -> callers.remove(caller));
+    var session = new Session<>(exchange, supervisor);
+    var question = new Question(stream, through, System.nanoTime());
+    turns.join(exchange);
+    turns.take(exchange, () -> proceed(session, question, from));
   }
 
   private void proceed(Session<Depot> session, Question question, Optional<Recount> from) {

@@ -136,7 +136,7 @@ final class DepotCalls {
           Schema newest = schemas.get();
           if (isLater.test(newest)) {
             Relation grown = newest.streams().get(stream);
-            parse.accept(facts.resume(grown, newest.layout(grown)));
+            facts.resume(grown, newest.layout(grown)).forEach(parse);
             whenParsed(exchange, newest, stream, facts, parse, then);
           } else {
             then.run();

@@ -8,7 +8,6 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -31,6 +30,8 @@ final class FactLines {
   static final long MAX_ROWS_BYTES =
       Math.min(Depot.MAX_APPEND_BYTES, Runtime.getRuntime().maxMemory() / 16);
 
+  private static final int MAX_KEPT_CHARS = 1 << 10;
+
   private PlainFactParser plain;
   private Relation stream;
   private ColumnLayout layout;
@@ -38,8 +39,8 @@ final class FactLines {
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private FactBatch.Builder rows = new FactBatch.Builder();
   private final IntArrayList lines = new IntArrayList();
-  private final Out partial = new Out();
-  private CharBuffer text = CharBuffer.allocate(0);
+  private final BodyPieces partial = new BodyPieces();
+  private CharBuffer kept = CharBuffer.allocate(0);
   private @Nullable FactParser parser;
   private int line;
 
@@ -50,7 +51,7 @@ final class FactLines {
    * The body from the first line with an unknown column on. The schema may have gained that column
    * a moment ago, and then this is parsed after all.
    */
-  private @Nullable Out unparsed;
+  private @Nullable BodyPieces unparsed;
 
   /** For a stream with no defaults. */
   FactLines(Relation stream, String depot) {
@@ -86,7 +87,7 @@ final class FactLines {
     if (firstProblem == null) {
       keep(piece, start);
     } else if (unparsed != null) {
-      unparsed.raw(piece, start, piece.length - start);
+      unparsed.add(piece, start, piece.length - start);
     }
   }
 
@@ -100,8 +101,8 @@ final class FactLines {
    * Takes a later revision of the stream, and returns the rest of the body, to be given to it
    * again. The rows so far stay right, since a revision only adds columns that have defaults.
    */
-  byte[] resume(Relation grown, ColumnLayout grownLayout) {
-    byte[] rest = requireNonNull(unparsed).toBytes();
+  List<byte[]> resume(Relation grown, ColumnLayout grownLayout) {
+    List<byte[]> rest = requireNonNull(unparsed).take();
     stream = grown;
     layout = grownLayout;
     plain = new PlainFactParser(stream, layout, depot);
@@ -113,8 +114,7 @@ final class FactLines {
 
   private void endBody() {
     if (firstProblem == null && partial.size() > 0) {
-      endLine(ByteBuffer.wrap(partial.toBytes()));
-      partial.clear();
+      endLine(ByteBuffer.wrap(partial.takeJoined()));
     }
   }
 
@@ -136,9 +136,9 @@ final class FactLines {
         refuse(tooLong());
       }
     } else if (partial.size() > 0) {
-      partial.raw(piece, start, piece.length - start);
+      partial.add(piece, start, piece.length - start);
     } else {
-      partial.raw(piece, text.position(), piece.length - text.position());
+      partial.add(piece, text.position(), piece.length - text.position());
     }
   }
 
@@ -184,8 +184,7 @@ final class FactLines {
     if (partial.size() == 0) {
       endLine(ByteBuffer.wrap(piece, start, end - start));
     } else {
-      endLine(ByteBuffer.wrap(partial.raw(piece, start, end - start).toBytes()));
-      partial.clear();
+      endLine(ByteBuffer.wrap(partial.add(piece, start, end - start).takeJoined()));
     }
   }
 
@@ -208,11 +207,13 @@ final class FactLines {
     } catch (Problem problem) {
       if (parser != null && parser.metUnknownColumn()) {
         firstProblem = problem;
-        unparsed = new Out().raw(bytes.array(), from, length).octet('\n');
+        unparsed = new BodyPieces().add(bytes.array(), from, length).add(new byte[] {'\n'}, 0, 1);
       } else {
         refuse(problem);
       }
     }
+    // It keeps copies of the line's values.
+    parser = length > MAX_KEPT_CHARS ? null : parser;
     requireRoom();
   }
 
@@ -242,9 +243,9 @@ final class FactLines {
 
   // Decoded here because Jackson lets overlong forms pass, and guesses at other encodings.
   private CharBuffer decode(ByteBuffer bytes) {
-    if (text.capacity() < bytes.remaining()) {
-      text = CharBuffer.allocate(bytes.remaining());
-    }
+    CharBuffer text = kept.capacity() < bytes.remaining() ? CharBuffer.allocate(bytes.remaining()) : kept;
+    // No budget counts it, so only a short one is kept for the next line.
+    kept = text.capacity() <= MAX_KEPT_CHARS ? text : kept;
     if (utf8.reset().decode(bytes, text.clear(), true).isError()) {
       throw FactParser.malformed(line, "is not valid UTF-8");
     }

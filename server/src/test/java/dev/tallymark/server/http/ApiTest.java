@@ -86,6 +86,7 @@ class ApiTest {
   private final Tokens tokens = Tokens.create(List.of("d000"));
   private final List<Host> lives = new CopyOnWriteArrayList<>();
   private final List<Consumer<Depot.Reply>> appends = new CopyOnWriteArrayList<>();
+  private final List<Consumer<Optional<Recount>>> recounts = new CopyOnWriteArrayList<>();
   private final List<Tally.Evidence> evidence = new CopyOnWriteArrayList<>();
   private final AtomicLong produced = new AtomicLong();
   private final AtomicInteger cancelled = new AtomicInteger();
@@ -105,7 +106,7 @@ class ApiTest {
     @Override
     public void recount(
         int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done) {
-      done.accept(Optional.empty());
+      recounts.add(done);
     }
 
     @Override
@@ -364,6 +365,21 @@ class ApiTest {
     serveTally();
     assertThat(Syncs.during(() -> call("DELETE /v1/programs/unknown", "").readLine()))
         .contains(temp.resolve("audit.jsonl").toString());
+  }
+
+  @Test
+  void oneAnalystsCountsDoNotKeepAnothersOut() throws Exception {
+    serveDepot();
+    String count = "GET /v1/counts/reading?through=1";
+    send(request(count, tokens.analyst(), 0));
+    until(() -> recounts.size() == 1);
+    BufferedReader other = call(count, "");
+    assertThat(head(send(request(count, tokens.analyst(), 0)))).contains(" 429 ");
+
+    loop.execute(() -> recounts.getFirst().accept(Optional.empty()));
+    until(() -> recounts.size() == 2);
+    loop.execute(() -> recounts.getLast().accept(Optional.empty()));
+    assertThat(head(other)).contains(" 503 ");
   }
 
   private Access access() {

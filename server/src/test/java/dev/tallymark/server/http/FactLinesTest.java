@@ -97,7 +97,7 @@ class FactLinesTest {
     }
 
     assertThat(lines.lacksColumn()).isTrue();
-    lines.accept(lines.resume(stream, grown.layout(stream)));
+    lines.resume(stream, grown.layout(stream)).forEach(lines::accept);
 
     assertThat(lines.finish().stream().map(Values::decode))
         .containsExactly(
