@@ -1,7 +1,5 @@
 package dev.tallymark.cli.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import java.net.http.HttpRequest.BodyPublishers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +8,12 @@ import dev.tallymark.server.Json;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -271,7 +271,11 @@ class LongRepliesIT {
     var replies =
         IntStream.range(0, calls)
             // A node may hang up on a body that it has refused.
-            .mapToObj(_ -> node.http().sendAsync(request, BodyHandlers.discarding()).handle((reply, _) -> reply == null ? 429 : reply.statusCode()))
+            .mapToObj(
+                _ ->
+                    node.http()
+                        .sendAsync(request, BodyHandlers.discarding())
+                        .handle((reply, _) -> reply == null ? 429 : reply.statusCode()))
             .toList();
     assertThat(replies.stream().map(CompletableFuture::join)).as(path).isSubsetOf(400, 429, 503);
     assertThat(node.listens()).as(path).isTrue();

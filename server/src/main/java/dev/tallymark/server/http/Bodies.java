@@ -62,7 +62,11 @@ public final class Bodies {
 
   void whole(Exchange exchange, int limit, Consumer<byte[]> then) {
     var body = new BodyPieces();
-    stream(exchange, limit, piece -> body.add(piece, 0, piece.length), () -> then.accept(body.takeJoined()));
+    stream(
+        exchange,
+        limit,
+        piece -> body.add(piece, 0, piece.length),
+        () -> then.accept(body.takeJoined()));
   }
 
   /** Hands on each piece as it comes. The bytes count until the exchange is finished. */

@@ -1,7 +1,7 @@
 package dev.tallymark.server.http;
 
-import java.nio.ByteBuffer;
 import dev.tallymark.seal.Out;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,5 @@
 package dev.tallymark.server.http;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Recount;
 import dev.tallymark.seal.In;
@@ -9,8 +7,10 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
 

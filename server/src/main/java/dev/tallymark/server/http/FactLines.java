@@ -243,7 +243,8 @@ final class FactLines {
 
   // Decoded here because Jackson lets overlong forms pass, and guesses at other encodings.
   private CharBuffer decode(ByteBuffer bytes) {
-    CharBuffer text = kept.capacity() < bytes.remaining() ? CharBuffer.allocate(bytes.remaining()) : kept;
+    CharBuffer text =
+        kept.capacity() < bytes.remaining() ? CharBuffer.allocate(bytes.remaining()) : kept;
     // No budget counts it, so only a short one is kept for the next line.
     kept = text.capacity() <= MAX_KEPT_CHARS ? text : kept;
     if (utf8.reset().decode(bytes, text.clear(), true).isError()) {

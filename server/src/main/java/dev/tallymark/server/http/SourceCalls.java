@@ -26,8 +26,12 @@ record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   private static String text(JsonNode body, String field) {
     return body.path(field)
         .stringValueOpt()
-        .filter(text -> text.codePoints().noneMatch(c -> c < ' ' || Character.getType(c) == Character.SURROGATE))
-        .orElseThrow(() -> new Problem(400, "`" + field + "` must be a string with no control characters."));
+        .filter(
+            text ->
+                text.codePoints()
+                    .noneMatch(c -> c < ' ' || Character.getType(c) == Character.SURROGATE))
+        .orElseThrow(
+            () -> new Problem(400, "`" + field + "` must be a string with no control characters."));
   }
 
   private void note(Exchange exchange, Map<String, String> news) {
