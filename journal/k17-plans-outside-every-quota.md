@@ -18,3 +18,6 @@ To read the meters around every step would load the management classes on every 
 
 ## Attempts to break it
 By reading, one analyst's 192 questions could hold plans of 2 MiB each. Questions now have a share of the heap of their own, and get 503 beyond it (`PlanRoomTest`).
+
+150 calls of `why` about a program of 12,000 facts, followed by 60 questions of that size, then ended a tally node with 256 MiB. Each call kept the analysed rules while it waited, and nothing counted those.
+`RuleRoom` now does, and a large question gets 503 beyond its share (`PlanRoomTest`).

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
@@ -47,6 +48,7 @@ final class QuestionThreads {
   private final Map<String, Integer> openByAuthor = new HashMap<>();
   private final PlanRoom planRoom = new PlanRoom(Runtime.getRuntime().maxMemory());
   private final Map<Steps, Question> proposed = new HashMap<>();
+  private final RuleRoom ruleRoom = new RuleRoom(Runtime.getRuntime().maxMemory());
   private int open;
 
   QuestionThreads(Genesis genesis) {
@@ -79,7 +81,7 @@ final class QuestionThreads {
         });
   }
 
-  private static void run(
+  private void run(
       Exchange exchange, Steps caller, Consumer<Steps> steps, Consumer<Problem> failed) {
     try {
       steps.accept(caller);
@@ -94,6 +96,8 @@ final class QuestionThreads {
           () -> {
             throw new IllegalStateException(bug);
           });
+    } finally {
+      ruleRoom.release(caller);
     }
   }
 
@@ -223,7 +227,14 @@ final class QuestionThreads {
 
     @Override
     public <T> T compute(Source source, Supplier<Result<T>> passes) {
-      return compiler.compute(client, source, passes);
+      T result = compiler.compute(client, source, passes);
+      if (result instanceof Analysis analysis
+          && !ruleRoom.hold(this, author(), analysis.program())) {
+        throw new QuestionFailed(
+            QuestionFailed.Kind.UNAVAILABLE,
+            "The rules of the questions under way leave no room for this one's. Ask again later.");
+      }
+      return result;
     }
 
     @Override

@@ -7,11 +7,14 @@ import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.QuestionName;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlanRoomTest {
@@ -54,6 +57,24 @@ class PlanRoomTest {
 
     programs.release(0);
     assertThat(programs.holdForProgram(11, catalog.fleet(), "eve", compiled.plan())).isTrue();
+  }
+
+  @Test
+  void theRulesThatQuestionsKeepAreCounted() {
+    String facts =
+        IntStream.range(0, 1_000).mapToObj("o(%d)."::formatted).collect(Collectors.joining());
+    Program large =
+        Language.check(schema, new Source("q", ".decl o(n: number) .output o " + facts))
+            .orElseThrow();
+    Program small = Language.check(schema, new Source("q", source)).orElseThrow();
+    var room = new RuleRoom(32 << 20);
+
+    assertThat(IntStream.range(0, 10).filter(call -> room.hold(call, "eve", large))).hasSize(3);
+    assertThat(room.hold(10, "ann", large)).isTrue();
+    assertThat(room.hold(11, "eve", small)).isTrue();
+    room.release(0);
+    assertThat(room.hold(12, "eve", large)).isTrue();
+    assertThat(new RuleRoom(1).hold(0, "eve", large)).isTrue();
   }
 
   @Test
