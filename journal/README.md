@@ -195,6 +195,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
+- [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
+- [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
 - [Waits that were too short](waits-that-were-too-short.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
@@ -272,6 +274,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
 - [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
+- [M3: Smaller points about disks and backups](m3-durability.md)
 - [M3: Smaller faults in security](m3-smaller-faults-in-security.md)
 - [K32: strangers could close a scanner's new connections](k32-strangers-closed-scanners-connections.md): fixed for idle strangers, and not for a flood.
 - [K33: `why` disclosed more than it showed](k33-why-disclosed-more-than-it-showed.md): its probes now keep their tokens.
