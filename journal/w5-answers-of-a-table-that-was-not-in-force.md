@@ -35,6 +35,6 @@ A second attempt found two more.
 
 - A tally node whose clock was fast gave a scheduled table's rows early, and the table could then not be corrected. A version now begins by the time of day only when half of the sites that the node has heard have reached it too. After a restart that takes one report, within 5 s.
 - A question that waited for closes streamed rows, and a table then began behind them. A table now asks the nodes of the open questions that name its relation, from behind its fence, and a question hands on no row while its node knows of that fence.
-  So an open question can get a table a 409, as a program can, and its node must reply.
+  So an open question can get a table a 409, as a program can, and its node must reply. Its rows from the founding table alone now wait for a `start` in the future too.
 
 The tests are in the same two classes. A question that has ended, like a program that has been removed, protects only what the depots have closed.

@@ -105,6 +105,17 @@ class QuestionBesideTableTest {
   }
 
   @Test
+  void norOfTheFoundingTableWhichMayBeReplacedByThen() {
+    var start = Optional.of(new StartPoint(200 * HOUR, OptionalLong.empty()));
+    Ask waiting = fleet.start(NAMED, start, OptionalLong.of(300 * HOUR));
+    for (int i = 0; i < 10; i++) {
+      assertThat(waiting.next().answers()).isEmpty();
+    }
+    fleet.closeAll(300 * HOUR, ALL);
+    assertThat(fleet.finish(waiting)).containsExactly(List.of("named", "north"));
+  }
+
+  @Test
   void noTableBeginsBehindARowThatAQuestionHasStreamed() {
     fleet.closeAll(2 * HOUR, ALL);
     Ask waiting = ask(SEEN, 5 * HOUR);

@@ -1,6 +1,7 @@
 package dev.tallymark.tally.answers;
 
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
@@ -44,15 +45,17 @@ record VersionStarts(NavigableMap<Integer, Long> starts, Set<Integer> overridden
   }
 
   /**
-   * A question ends with its caller, and no change waits for it. But one that starts in the future
-   * may read a table that is only scheduled.
+   * A question that starts in the future may read a table that is only scheduled, or that another
+   * will have replaced by then. One that ends before its start would wait in vain.
    */
   private static boolean waitsForStart(Deployment program) {
+    RunScope scope = program.startPoint().scope();
     return QuestionName.parse(program.name())
         .map(
             name ->
                 name.account().equals(QuestionName.ASK)
-                    && !program.startPoint().scope().tables().isEmpty())
+                    && (!scope.tables().isEmpty()
+                        || program.requestedStart().start() <= scope.until()))
         .orElse(true);
   }
 
