@@ -29,13 +29,22 @@ record Bookmark(
     long latest,
     OptionalLong fleet,
     List<Place> elsewhere,
- long sum) {
+    long sum) {
   /** It has the first {@code position} answers of that log. */
   record Place(long log, long position, long fresh) {}
 
   private static final int MAX_ELSEWHERE = 8;
 
-  Bookmark(long program, long log, long position, long fresh, long through, List<Long> ahead, long latest, OptionalLong fleet, List<Place> elsewhere) {
+  Bookmark(
+      long program,
+      long log,
+      long position,
+      long fresh,
+      long through,
+      List<Long> ahead,
+      long latest,
+      OptionalLong fleet,
+      List<Place> elsewhere) {
     this(program, log, position, fresh, through, ahead, latest, fleet, elsewhere, AnswerLog.NO_SUM);
   }
 
@@ -70,7 +79,7 @@ record Bookmark(
     fleet.ifPresent(out::natural);
     if (fleet.isPresent()) {
       out.list(elsewhere, (one, o) -> o.fixed(one.log).natural(one.position).natural(one.fresh));
- out.fixed(sum);
+      out.fixed(sum);
     }
     return Token.of(out);
   }

@@ -223,7 +223,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             named,
             namedThrough,
             OptionalLong.of(fleet),
-elsewhere,
+            elsewhere,
             summed == position ? sum : AnswerLog.NO_SUM)
         .encode();
   }
