@@ -12,7 +12,7 @@
 The memory quota can be exceeded by 3% of itself for each lower lane.
 
 **Twins that each lack a program, after expiry (K27).** A program whose first facts had expired was never evaluated afresh. The twin now resumes it from its last `progress`, as an operator would. If that works for one of the two, the twin that lacked it can be copied, which mends the other.
-The known bug in `NeedlessSuspensionTest` blamed each program for ever, so that no copy could have helped. Its cause now passes, and it also checks the answers.
+The known bug in `NeedlessSuspensionTest` blamed each program for ever, so that no copy could have helped. Its fault now ends after 20 s, within the same 90 s of waiting, and it also checks the answers.
 
 **Not mended.** If the look-back of both programs has expired, or a site is written off, each twin has the only state of one program, and the two checkpoints would have to be merged.
 They differ in their arrangements and in their places in other shards' outboxes, so we did not build that. Nothing is lost, and each program goes on at one twin. `NeedlessSuspensionTest` has this as a known bug.

@@ -114,7 +114,7 @@ class NeedlessSuspensionTest {
     fleet.world.run(20_000);
     blamedAtT0.clear();
     blamedAtT1.clear();
-    fleet.world.run(180_000);
+    fleet.world.run(70_000);
 
     assertThat(List.of("t0", "t1"))
         .as("the twins still each lack a program")
