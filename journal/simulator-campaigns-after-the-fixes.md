@@ -1,7 +1,7 @@
 # The simulator's campaigns after the fixes
 
 The aim is 50,000 new seeds, half of them blinded, with no failure after the last fix. **It has not been met.** A warm seed takes about 0.8 s of CPU, so that is 11 hours of one core.
-Every campaign is below, also those that failed. Plain seeds from 600,000 on alternate with blinded ones from 2,000,000 on. The drills are from 10,000,000 on, and each of their campaigns began with the same seed.
+Every campaign is below, also those that failed. Plain seeds from 600,000 on alternate with blinded ones from 2,000,000 on. The drills are from 10,000,000 on, and their campaigns began there unless a row says otherwise.
 From a1e5a642 on, a replacement that "cannot be planned" did not fail its seed, unless the row says so.
 The CPU is that of the whole process on an overloaded machine, with about 270 s of warming up.
 
@@ -18,6 +18,7 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 | a2e0da33 | 603100, 2003100 | 301 | 0 | 2.04 s |
 | 82b89455 | 603400, 2003400 | 414 | 0 | 1.70 s |
 | 82b89455 | drills | 791 | 0 | 1.36 s |
+| b3655d1d, where only the known refusal of a blinded value passes | 603700, 2003700, 10002000 | 432 | 0 | 1.79 s |
 
 1. **The product, open in part.** Rules that are accepted alone could not be planned beside their predecessor or with an end: too complex, or blinded and open values in one column. The replacement, table or deploy gets 422, and nothing changes. See [W3](w3-a-shorter-window-lost-alerts.md).
 2. The simulator drew a late starter without the compiler's budget, and took over two minutes on it.
