@@ -188,7 +188,9 @@ class AnswersBeforeStartTest {
     var whole = Compiler.compile(ScriptedFleet.SCHEMA, source, new Layout.Fleet(1)).orElseThrow();
     var lookBack =
         new LookBack(StartPoint.at(90 * HOUR), new TreeMap<>(Map.of("scan", Time.NEVER)));
-    Deployment seen = deploy(SEEN, CompiledProgram.of(source, whole, lookBack).orElseThrow());
+    // Under its own source, a node would know the plan for an earlier build's, and replace it.
+    String harmless = ".decl seen(parcel: symbol) .output seen seen(p) :- region(p, _).";
+    Deployment seen = deploy(harmless, CompiledProgram.of(source, whole, lookBack).orElseThrow());
     fleet.tally("t1").crash();
     fleet.scan("old", "d001", 81 * HOUR, "arrive");
     fleet.settle();
