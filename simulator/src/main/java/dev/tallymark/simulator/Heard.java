@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -37,9 +38,12 @@ record Heard(List<Fact> facts, SortedMap<String, List<Long>> closes, long horizo
     return new Heard(facts, closes, horizon);
   }
 
-  /** How far every depot had closed every stream. */
-  long through() {
-    return closes.values().stream().flatMap(List::stream).reduce(Time.FOR_EVER, Math::min);
+  /** How far each of these depots had closed every stream. */
+  long through(Predicate<String> depots) {
+    return closes.entrySet().stream()
+        .filter(depot -> depots.test(depot.getKey()))
+        .flatMap(depot -> depot.getValue().stream())
+        .reduce(horizon, Math::min);
   }
 
   Cut cut(int streams) {
