@@ -1,9 +1,9 @@
 package dev.tallymark.catalog;
 
-import dev.tallymark.node.fleet.LostChanges;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.LostChanges;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.seal.In;

@@ -96,8 +96,7 @@ final class SiteLoss {
       world.after(LOOK_MILLIS, () -> backUpAndLose(millis));
     } else {
       tell.accept(machine.name() + " is backed up");
-      world.after(
-          millis, () -> loseAllBut(backup));
+      world.after(millis, () -> loseAllBut(backup));
     }
   }
 

@@ -2,13 +2,13 @@ package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.node.fleet.VersionGap;
-import dev.tallymark.node.fleet.Transition;
-import dev.tallymark.node.fleet.LostChanges;
-import dev.tallymark.node.fleet.Grant;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.LostChanges;
+import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +19,7 @@ class LostChangesTest {
   @Test
   void aBackupOfAnotherHistoryTakesAwayNothingThatItNeverHad() {
     Fleet shared = after(GENESIS, issuing("revoked in the backup"));
-    Fleet backup =
-        after(skip(shared, 1), new Change.RevokeToken("revoked in the backup"));
+    Fleet backup = after(skip(shared, 1), new Change.RevokeToken("revoked in the backup"));
     Fleet current =
         skip(
             after(

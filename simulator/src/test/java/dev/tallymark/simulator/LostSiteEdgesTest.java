@@ -5,7 +5,6 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
@@ -14,6 +13,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LinkText;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 

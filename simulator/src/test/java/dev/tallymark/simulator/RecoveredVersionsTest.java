@@ -5,13 +5,13 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.analyzer.lookback.StartPoint;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import java.util.function.Supplier;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Lane;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,11 @@ final class BackfillFlows {
   private final LinkedHashMap<Name, Flow> flows = new LinkedHashMap<>();
 
   /** {@code open} judges a twin's order, and is empty if that cannot be served. */
-  BackfillFlows(Host host, Lane lane, BiFunction<TwinName, Order, Optional<BackfillReader>> open, Supplier<byte[]> logEnd) {
+  BackfillFlows(
+      Host host,
+      Lane lane,
+      BiFunction<TwinName, Order, Optional<BackfillReader>> open,
+      Supplier<byte[]> logEnd) {
     this.logEnd = logEnd;
     this.host = host;
     this.lane = lane;

@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.seal.Out;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.disclose.FlowTraffic;
@@ -24,6 +23,7 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,14 +1,14 @@
 package dev.tallymark.node.fleet;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The changes that only a backup has, because its version lies in a gap of the catalog. The gap
@@ -69,8 +69,8 @@ public final class LostChanges {
   public List<Change> changes() {
     var changes = new ArrayList<Change>();
     if (gap.undone().isEmpty()) {
- changes.add(new Change.BeginMerge(backup.version()));
-}
+      changes.add(new Change.BeginMerge(backup.version()));
+    }
     addTokenChanges(changes);
     backup
         .membership()
@@ -222,7 +222,12 @@ public final class LostChanges {
   /** The depots have passed its ids, so each run gets a new one. */
   private static Change adding(Deployment program) {
     List<Deployment> earlier =
-        program.earlierRuns().stream().map(run -> run.with(run.options().withPrevious(Optional.empty())).withId(Deployment.NO_ID, 0)).toList();
+        program.earlierRuns().stream()
+            .map(
+                run ->
+                    run.with(run.options().withPrevious(Optional.empty()))
+                        .withId(Deployment.NO_ID, 0))
+            .toList();
     ProgramOptions options =
         program.withEarlierRuns(earlier).options().withPrevious(Optional.empty());
     return new Change.AddProgram(

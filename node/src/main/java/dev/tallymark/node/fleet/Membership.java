@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import java.util.function.UnaryOperator;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**

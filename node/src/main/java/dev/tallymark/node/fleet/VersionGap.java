@@ -2,12 +2,12 @@ package dev.tallymark.node.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Versions that the catalog left out, because its voters may have lost changes that used them. A
@@ -24,7 +24,12 @@ import java.util.UUID;
  *     revoked, and of the names of the programs that have been removed, since that began
  */
 public record VersionGap(
-    long after, long resumedAt, long reign, int schemaRevision, List<Long> tokens, Optional<List<Long>> undone) {
+    long after,
+    long resumedAt,
+    long reign,
+    int schemaRevision,
+    List<Long> tokens,
+    Optional<List<Long>> undone) {
   /** A merge whose node never returns must not make the catalog grow for ever. */
   private static final int MOST_UNDONE = 4_096;
 
@@ -34,7 +39,8 @@ public record VersionGap(
             .filter(hash -> !genesis.tokens().containsKey(hash))
             .map(VersionGap::digestOf)
             .toList();
-    return new VersionGap(last.version(), resumedAt, reign, last.schema().revision(), issued, Optional.empty());
+    return new VersionGap(
+        last.version(), resumedAt, reign, last.schema().revision(), issued, Optional.empty());
   }
 
   public boolean contains(long version) {
@@ -79,6 +85,11 @@ public record VersionGap(
 
   public static VersionGap read(In in) {
     return new VersionGap(
-        in.natural(), in.natural(), in.fixed(), in.index(), List.copyOf(in.list(In::fixed)), in.flag() ? Optional.of(List.copyOf(in.list(In::fixed))) : Optional.empty());
+        in.natural(),
+        in.natural(),
+        in.fixed(),
+        in.index(),
+        List.copyOf(in.list(In::fixed)),
+        in.flag() ? Optional.of(List.copyOf(in.list(In::fixed))) : Optional.empty());
   }
 }

@@ -71,7 +71,9 @@ public sealed interface Forward {
 
   static Forward read(In in) {
     return switch (in.octet()) {
-      case 0 -> new Data(FlowName.read(in), in.natural(), in.bytes(), in.hasMore() ? in.bytes() : new byte[0]);
+      case 0 ->
+          new Data(
+              FlowName.read(in), in.natural(), in.bytes(), in.hasMore() ? in.bytes() : new byte[0]);
       case 1 -> new Seal(FlowName.read(in), in.natural(), in.natural(), in.bytes());
       case 2 -> new Probe(FlowName.read(in), in.natural());
       case 3 -> new Gone(FlowName.read(in));

@@ -2,17 +2,13 @@ package dev.tallymark.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Comparator;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +18,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** A store that was set aside gives all that is intact, and never an old value as the latest. */
 class DamagedDirectoryTest {

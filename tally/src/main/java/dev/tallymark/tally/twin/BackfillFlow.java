@@ -1,9 +1,8 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.seal.In;
-import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
@@ -11,6 +10,7 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.KnownSchema;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;

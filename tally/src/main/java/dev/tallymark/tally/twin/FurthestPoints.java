@@ -1,7 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -14,6 +12,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -55,7 +55,9 @@ final class FurthestPoints {
     }
   }
 
-  /** Tuples have come that follow from the log up to this point, and answers may stream from them. */
+  /**
+   * Tuples have come that follow from the log up to this point, and answers may stream from them.
+   */
   void heardTuples(String depot, LogPoint point) {
     if (point.position() > highestOfTuples.getOrDefault(depot, 0L)) {
       highestOfTuples.put(depot, point.position());
