@@ -3,6 +3,9 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LinkText;
@@ -73,11 +76,20 @@ class PrivateWireTest {
     return wire;
   }
 
-  /** A seal has the digest of the log, which must tell any two histories apart. */
+  /** Seals and tuples have the digest of the log, which must tell any two histories apart. */
   private static String text(Topic topic, byte[] body) {
     String described = LinkText.describe(topic, body);
     return LinkText.isSeal(topic, body)
         ? body.length + " " + described.replaceAll("digest=-?\\d+", "digest")
-        : described + " " + HexFormat.of().formatHex(body);
+        : described + " " + HexFormat.of().formatHex(body, 0, body.length - digestBytes(topic, body));
+  }
+
+  private static int digestBytes(Topic topic, byte[] body) {
+    if (topic != Topic.FLOW) {
+      return 0;
+    }
+    var in = new In(body);
+    Route.read(in);
+    return Forward.read(in) instanceof Forward.Data data && data.logEnd().length > 0 ? Long.BYTES : 0;
   }
 }
