@@ -61,6 +61,7 @@ public final class Blob {
 
   private final Disk disk;
   private final byte[] key;
+  private long bytesRead;
 
   /** The blob owns every key that starts with this one. */
   public Blob(Disk disk, byte[] key) {
@@ -99,6 +100,11 @@ public final class Blob {
             });
   }
 
+  /** All that {@link #read} has fetched so far. */
+  public long bytesRead() {
+    return bytesRead;
+  }
+
   private Optional<Header> header() {
     return Optional.ofNullable(disk.get(key))
         .map(In::new)
@@ -121,6 +127,7 @@ public final class Blob {
             if (bytes == null) {
               throw new In.Malformed("a checkpoint lacks a piece");
             }
+            bytesRead += bytes.length;
             return new ByteArrayInputStream(bytes);
           }
         });

@@ -37,6 +37,16 @@ class AnswersFillDiskTest {
       """
           .formatted("x".repeat(20_000));
 
+  /** It keeps many small numbers, which are saved in few bytes. */
+  private static final String COUNTER =
+      """
+      .decl kept(at: time, n: number, a: number, b: number, c: number)
+      kept(t, n, n % 3, n % 5, n % 7) :- scan{at: t}, m = count : { scan{at: t} }, n = range(m, m + 50000).
+      .decl o(at: time, n: number, a: number, b: number, c: number)
+      .output o
+      o(t, n, a, b, c) :- kept(t, n, a, b, c), customs{action: s}, s = to_string(n).
+      """;
+
   private final ScriptedFleet fleet = new ScriptedFleet(1, 3, 1);
 
   @ParameterizedTest
@@ -113,6 +123,91 @@ class AnswersFillDiskTest {
     for (int look = 0; look < 10; look++) {
       assertThat(stops(keeper)).isEmpty();
     }
+  }
+
+  /** Its checkpoint is far smaller than its state, and the twin knew that before it restarted. */
+  @Test
+  void aRestartDoesNotSuspendAProgramWhoseCheckpointsFit() {
+    Deployment counter = deploy("counter", COUNTER, "eve");
+    scan(12);
+    long[] largest = watchCheckpoints("t0");
+    fleet.close(39 * HOUR, "d000");
+    fleet.world.run(30_000);
+    fleet.tally("t0").disk().setFreeBytes(largest[0] * 5 / 4);
+    fleet.close(40 * HOUR, "d000");
+    fleet.world.run(90_000);
+    assertThat(stops(counter)).isEmpty();
+
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.close(41 * HOUR, "d000");
+
+    for (int look = 0; look < 20; look++) {
+      assertThat(stops(counter)).as("after the restart").isEmpty();
+    }
+  }
+
+  @Test
+  void stateThatGoesDuringACheckpointIsNotBilledToTheRest() {
+    Deployment large = deploy("large", KEEPER.replace("m + 50", "m + 200"), "eve");
+    Deployment keeper = deploy("keeper", KEEPER, "ann");
+    scan(12);
+    fleet.world.run(30_000);
+    var disk = fleet.tally("t0").disk();
+    long[] written = {0};
+    boolean[] hasPaused = {false};
+    disk.observe(
+        batch -> {
+          written[0] += bytesIn(Space.SHARD, batch);
+          if (!hasPaused[0] && written[0] > 49_000_000) {
+            hasPaused[0] = true;
+            disk.setFreeBytes(0); // The checkpoint waits, with the first program written.
+          }
+        });
+    fleet.close(39 * HOUR, "d000");
+    fleet.world.runUntil(() -> hasPaused[0], 60_000);
+    assertThat(written[0]).isBetween(49_000_000L, 56_000_000L);
+    fleet.catalog.apply(new Change.RemoveProgram(large.origin()));
+    fleet.settle();
+    disk.setFreeBytes(40 << 20);
+    fleet.settle();
+    fleet.close(40 * HOUR, "d000");
+
+    for (int look = 0; look < 20; look++) {
+      assertThat(stops(keeper)).as("with room for its checkpoint").isEmpty();
+    }
+  }
+
+  @Test
+  void aFirstCopyDoesNotTakeTheLastRoomAndComesOnceThereIsMore() {
+    Deployment keeper = deploy("keeper", KEEPER, "eve");
+    scan(12);
+    fleet.world.run(30_000);
+    fleet.tally("t0").disk().setFreeBytes(4 << 20);
+    fleet.wipeAndStart("t0");
+    fleet.tally("t0").disk().setFreeBytes(4 << 20);
+    long[] written = {0};
+    fleet.tally("t0").disk().observe(batch -> written[0] += bytesIn(Space.SHARD, batch));
+    fleet.world.run(60_000);
+    assertThat(written[0]).as("what the copy has written").isLessThan(5 << 20);
+    assertThat(fleet.tally("t0").node().isWhole()).isFalse();
+
+    fleet.tally("t0").disk().setFreeBytes(3L << 30);
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+    assertThat(stops(keeper)).isEmpty();
+  }
+
+  @Test
+  void aFirstCopyThatFitsComesOnASmallDiskToo() {
+    deploy("keeper", KEEPER, "eve");
+    scan(12);
+    fleet.world.run(30_000);
+    fleet.wipeAndStart("t0");
+    fleet.tally("t0").disk().setFreeBytes(30 << 20);
+    fleet.world.run(30_000);
+
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
   }
 
   /** The size of the largest checkpoint so far. */

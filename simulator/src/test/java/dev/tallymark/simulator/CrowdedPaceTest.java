@@ -88,6 +88,22 @@ class CrowdedPaceTest {
   }
 
   @Test
+  @KnownBug("an answer that needs no close")
+  void andSoItDoesWithNoRoomAtAll() {
+    fleet.tally("t0").disk().setScratchCapacity(4 * MIB);
+    Deployment both = fleet.deploy("missing", ScriptedFleet.unarrangedMissing() + SORTED);
+    fleet.close(1, "d000", "d001");
+    for (int day = 1; day <= 60; day++) {
+      scanMany(day * DAY, "delivered");
+      fleet.close(day * DAY, "d000");
+      fleet.world.run(100);
+    }
+    fleet.scan("late", "d000", 61 * DAY, "sorted");
+
+    assertThat(fleet.answers("t0", both)).as("an answer that needs no close").hasSize(1);
+  }
+
+  @Test
   void norDoesItHoldBackTheReadersOfAnArrangementThatStillHasRoom() {
     Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
     for (int batch = 1; batch <= 120; batch++) {

@@ -164,6 +164,22 @@ class LimitedTicksTest {
   }
 
   @Test
+  @KnownBug("the state during the holiday")
+  void norDoesACloseBeforeTheTimeOfDayUnderAManualClock() {
+    fleet.world.setWallMillis(365 * 24 * HOUR);
+    Deployment idle = fleet.deploy("idle", perDepot(50, 1, ""));
+    fleet.close(5 * 24 * HOUR, "d002");
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.settle();
+    fleet.tally("t0").call(node -> node.usage(idle, usage::add));
+    fleet.settle();
+
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes())
+        .as("the state during the holiday")
+        .isLessThan(20 << 20);
+  }
+
+  @Test
   void aDepotWhoseHistoryIsLoadedFirstHasItsAnswersWhileThereIsRoom() {
     fleet.world.setWallMillis(365 * 24 * HOUR);
     Deployment idle = fleet.deploy("idle", perDepot(50, 1, ""));

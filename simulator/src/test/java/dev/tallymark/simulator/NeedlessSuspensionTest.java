@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.tally.Tally;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault that has ended leaves no ordinary program suspended, or beyond resuming. */
 class NeedlessSuspensionTest {
@@ -86,8 +90,51 @@ class NeedlessSuspensionTest {
     assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
   }
 
+  /** t0 may never run `missing` under its present id, and it is too late to give it another. */
   @Test
+  @KnownBug("the twins still each lack a program")
   void theyAreMendedAlsoOnceTheFirstFactsHaveExpired() {
+    ScriptedFleet fleet = twins();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    Deployment quiet = fleet.deploy("quiet", ScriptedFleet.QUIET);
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    fleet.world.run(45_000);
+    fleet.tally("t0").watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
+    fleet.tally("t1").watchWith(new VerdictTest.Blaming(Set.of(quiet.mark())));
+    List.of("t0", "t1").forEach(node -> restart(fleet, node));
+    fleet.world.run(90_000);
+
+    assertThat(fleet.tally("t0").node().isWhole())
+        .as("the twins still each lack a program")
+        .isTrue();
+  }
+
+  @Test
+  void whileThatFaultLastsTheOtherTwinIsMended() {
+    ScriptedFleet fleet = twins();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    Deployment quiet = fleet.deploy("quiet", ScriptedFleet.QUIET);
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    fleet.world.run(45_000);
+    fleet.tally("t0").watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
+    fleet.tally("t1").watchWith(new VerdictTest.Blaming(Set.of(quiet.mark())));
+    List.of("t0", "t1").forEach(node -> restart(fleet, node));
+    fleet.world.run(90_000);
+
+    assertThat(fleet.tally("t1").node().isWhole()).isTrue();
+    fleet.tally("t0").crash();
+    fleet.scan("later", "d000", 6 * HOUR, "delivered");
+    fleet.close(30 * HOUR, "d000");
+    assertThat(fleet.answers("t1", missing)).containsExactly(LOST);
+    assertThat(fleet.answers("t1", quiet)).map(List::getFirst).containsExactly("lost", "later");
+  }
+
+  @Test
+  void andBothHaveAllTheAnswersOnceTheFaultHasEnded() {
     assertMendedAfterExpiry(ScriptedFleet.QUIET);
   }
 
@@ -124,6 +171,50 @@ class NeedlessSuspensionTest {
     fleet.close(30 * HOUR, "d000");
     assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
     assertThat(fleet.answers("t0", quiet)).map(List::getFirst).containsExactly("lost", "later");
+  }
+
+  /** Some of its answers are ahead of the progress from which it goes on, and a node restarts. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 29_500, 30_200, 31_000, 32_000, 34_000})
+  void aProgramThatATwinResumesLosesAndRepeatsNoAnswer(int millisToRestart) {
+    var fleet = new ScriptedFleet(2, 2, 2);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    Deployment quiet = fleet.deploy("quiet", ScriptedFleet.QUIET);
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.scan("waits", "d001", 4 * HOUR + 1, "delivered");
+    fleet.scan("again", "d001", 4 * HOUR + 2, "delivered");
+    fleet.scan("ahead", "d000", 5 * HOUR, "delivered");
+    fleet.close(5 * HOUR, "d001");
+    fleet.close(6 * HOUR, "d000");
+    fleet.world.run(45_000);
+    List<Tally.Event> before = fleet.events("t0", quiet, Optional.empty());
+    var blamedAtT0 = new HashSet<>(Set.of(missing.mark()));
+    var blamedAtT1 = new HashSet<>(Set.of(quiet.mark()));
+    fleet.tally("t0").watchWith(new VerdictTest.Blaming(blamedAtT0));
+    fleet.tally("t1").watchWith(new VerdictTest.Blaming(blamedAtT1));
+    List.of("t0", "t1").forEach(node -> restart(fleet, node));
+    fleet.world.run(millisToRestart);
+    restart(fleet, "t0");
+    fleet.world.run(20_000);
+    blamedAtT0.clear();
+    blamedAtT1.clear();
+    fleet.scan("again", "d001", 5 * HOUR + 1, "delivered");
+    fleet.world.run(120_000);
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(fleet.catalog.fleet().programs().values()).doesNotContain(quiet);
+    assertThat(ScriptedFleet.rowsOf(before))
+        .containsExactlyInAnyOrder(List.of("lost"), List.of("ahead"));
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.tally(node).node().isWhole()).isTrue();
+      assertThat(fleet.answers(node, missing)).containsExactly(LOST);
+      assertThat(
+              ScriptedFleet.rowsOf(
+                  fleet.events(node, quiet, Optional.of(before.getLast().cursor()))))
+          .containsExactlyInAnyOrder(List.of("waits"), List.of("again"));
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,36 @@ class RestlessSubscriberTest {
 
     assertThat(progress).isEqualTo(HOUR);
     assertThat(rows.size()).isEqualTo(PARCELS);
+  }
+
+  /** Each start gives a log a new name, so more places are visited than a cursor keeps. */
+  @Test
+  void norDoesItLoseAnythingWhileNodesRestartOrLoseTheirDisksAndAnswersStillCome() {
+    Deployment seen =
+        fleet.deploy("seen", ".decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.");
+    var random = new Random(1);
+    for (int turn = 0; turn < 25; turn++) {
+      String name = "p" + turn + "-";
+      String faulty = "t" + random.nextInt(3);
+      fleet.tally(faulty).crash();
+      fleet.scans(IntStream.range(0, 700).mapToObj(i -> name + i).toList(), "d000", HOUR, "out");
+      fleet.tally(faulty).start();
+      if (turn % 6 == 5) {
+        fleet.wipeAndStart(faulty);
+      }
+      fleet.world.run(turn % 6 == 5 ? 30_000 : 2_000);
+      for (int visit = 0; visit < 3; visit++) {
+        readSome("t" + random.nextInt(3), seen);
+      }
+    }
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+    for (int turn = 0; turn < 200 && progress < HOUR; turn++) {
+      readSome("t" + turn % 3, seen);
+    }
+
+    assertThat(progress).isEqualTo(HOUR);
+    assertThat(rows.size()).isEqualTo(25 * 700);
   }
 
   private void readSome(String node, Deployment program) {

@@ -20,6 +20,7 @@ import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Verdict;
+import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Comparator;
@@ -48,6 +49,11 @@ final class Berth {
   private static final long LOOK_MILLIS = 1_000;
   private static final int LOOKS_A_WARNING = 30;
 
+  /** A copy that had no room is tried again after this time, or once the disk has so much more. */
+  private static final long NO_ROOM_MILLIS = 120_000;
+
+  private static final long MORE_ROOM_BYTES = 16 << 20;
+
   private final Host host;
   private final LaneShard shard;
   private final BiFunction<Fleet, TwinStore, Twin> start;
@@ -75,6 +81,9 @@ final class Berth {
 
   /** The checkpoint on the disk is one that this build cannot read. */
   private boolean unreadable;
+
+  private long noRoomUntil = Long.MIN_VALUE;
+  private long tooLittleFreeBytes;
 
   private long warnings;
   private volatile boolean wasGood;
@@ -260,10 +269,19 @@ final class Berth {
   }
 
   private void copyFrom(String lender) {
+    if (twin == null
+        && host.clock().steadyMillis() < noRoomUntil
+        && freeBytes() - MORE_ROOM_BYTES < tooLittleFreeBytes) {
+      return;
+    }
     LOG.info("copying {} from {}", shard, lender);
     stop();
     store.beginCopy();
     fetch = new Fetch(host, shard, lender, patience, new Installer());
+  }
+
+  private long freeBytes() {
+    return host.disk().scratch().freeDiskBytes();
   }
 
   private void startFromStaged() {
@@ -359,9 +377,20 @@ final class Berth {
 
   private final class Installer implements Fetch.Taker {
     private final long since = host.clock().steadyMillis();
+    private final long freeAtFirst = freeBytes();
+    private long copiedBytes;
 
     @Override
     public boolean take(byte[] piece) {
+      copiedBytes += piece.length;
+      if (DiskRoom.isUsedUpBy(copiedBytes, host.disk().scratch())) {
+        LOG.warn("the disk has no room for a copy of {}", shard);
+        noRoomUntil = host.clock().steadyMillis() + NO_ROOM_MILLIS;
+        tooLittleFreeBytes = freeAtFirst;
+        search.restart();
+        stop();
+        return false;
+      }
       store.install(piece);
       return true;
     }

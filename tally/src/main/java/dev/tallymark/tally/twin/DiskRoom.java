@@ -56,6 +56,15 @@ public final class DiskRoom {
     return Math.max(LEAST_ROOM_BYTES, free - Math.min(reserveOf(lane), free / 2));
   }
 
+  /**
+   * Whether a first copy of a twin must stop. Its shard is a twin short without it, so it may go on
+   * until it is about to take the catalog's room.
+   */
+  public static boolean isUsedUpBy(long copiedBytes, Scratch disk) {
+    long free = disk.freeDiskBytes();
+    return free < CRITICAL_RESERVE_BYTES && copiedBytes > Math.max(LEAST_ROOM_BYTES, free);
+  }
+
   private static long reserveOf(Lane lane) {
     return lane == Lane.CRITICAL ? CRITICAL_RESERVE_BYTES : RESERVE_BYTES;
   }
@@ -85,9 +94,8 @@ public final class DiskRoom {
     return false;
   }
 
-  /** A checkpoint of all programs has taken so much. */
-  void saved(long bytes) {
-    long state = stateOf(evaluations.all());
+  /** So much state took so many bytes in the last checkpoint, which may be from before a restart. */
+  void saved(long bytes, long state) {
     if (state > LEAST_ROOM_BYTES) {
       savedPerByte = (double) bytes / state;
     }

@@ -299,7 +299,7 @@ final class Evaluation implements InputOwner {
     return pending;
   }
 
-  private long ownBytes() {
+  long ownBytes() {
     return packedAnswers.bytes()
         + stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }

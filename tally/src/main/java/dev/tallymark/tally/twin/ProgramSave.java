@@ -18,12 +18,14 @@ final class ProgramSave {
   private final Evaluation evaluation;
   private final Blob.Draft draft;
   private final long bytesBefore;
+  private final long stateBytes;
   private final Deque<Engine.Saving> stages;
 
   /** Until it has ended, nothing else may be added to the draft. */
   ProgramSave(Evaluation evaluation, Blob.Draft draft) {
     this.evaluation = evaluation;
     this.draft = draft;
+    stateBytes = evaluation.weighedBytes();
     stages = new ArrayDeque<>(evaluation.beginSave());
     draft.mark();
     bytesBefore = draft.bytes();
@@ -31,6 +33,11 @@ final class ProgramSave {
 
   long bytesWritten() {
     return draft.bytes() - bytesBefore;
+  }
+
+  /** What the program held when it was taken. */
+  long stateBytes() {
+    return stateBytes;
   }
 
   Deployment program() {

@@ -6,6 +6,7 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -23,6 +24,21 @@ class TokensTest {
     var id = new SealId(3, need, 2_000, OptionalLong.of(7));
     assertThat(id.encode().length()).isLessThan(30_000);
     assertThat(SealId.parse(id.encode())).hasValue(id);
+  }
+
+  @Test
+  void theLongestCursorHasTheDocumentedLength() {
+    long many = 30_000_000_000L;
+    long late = Long.MAX_VALUE - 1;
+    List<Long> ahead = Collections.nCopies(Ahead.MAX, -1L);
+    List<Bookmark.Place> visited =
+        IntStream.range(0, 100).mapToObj(log -> new Bookmark.Place(log, many, many)).toList();
+    var fleet = OptionalLong.of(Long.MAX_VALUE);
+    var earlier = new Bookmark(many, -1, many, many, late, ahead, late, fleet, visited);
+    var next =
+        new Bookmark(many, -2, many, many, late, ahead, late, fleet, earlier.placesOutside(-2));
+
+    assertThat(next.encode().length()).isLessThanOrEqualTo(5_800);
   }
 
   @Test
