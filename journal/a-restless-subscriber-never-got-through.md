@@ -11,3 +11,6 @@ That does not make those two scenarios pass with such subscribers. They read abo
 **Test.** `RestlessSubscriberTest`, and its mutant.
 
 **Cost.** Such a cursor is up to 200 characters longer. The places are at its end, where an older build ignores them. The subscriber may still get each answer of the burst once from each node.
+
+**Attempts to break it.** A place counts only in a log of the same name, and a log gets a new random name whenever it is opened. So an old, emptied or copied disk cannot take a place for its own.
+Nothing was lost through 25 restarts and 4 emptied disks, while answers came and the subscriber moved at random (`RestlessSubscriberTest`). With 512 named answers and all eight places, in logs of 30 billion answers, a cursor is within the documented 5,800 characters (`TokensTest`).

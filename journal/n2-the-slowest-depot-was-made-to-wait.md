@@ -37,10 +37,13 @@ Arrangements wait for it only when they cannot spill, or when the store is about
 **Cost.** Programs can take 50% of the default heap during a silence, and not 40%. Tiny quotas and arrangements still keep 4 MiB free. A reply about meters has one more flag at its end.
 
 **What remains.** With no room at all the wait is still there. A program that has no room must either leave its next input in the depots' logs or lose its state, and the second stops the same answers and needs an operator.
-Rules that keep nothing could in principle go on. That needs a place in each log for each rule, where a depot has one for a program, and was not built. As a program of their own, such rules do go on.
+Rules that keep nothing could in principle go on. That needs a place in each log for each rule, where a depot has one for a program, and was not built. As a program of their own, such rules do go on. `CrowdedPaceTest` has this as a known bug.
 
 ## State grew although every window was closed
 
 A program with 50,000 long answers was suspended for further facts that it did not keep. Symbols were collected only once a quarter more had come, and a collection moved only with new input.
 So the symbols of forgotten rows stayed while the new ones needed their room. An engine now also collects when it has forgotten an eighth of its rows, and goes on to the end.
 `CrowdedPaceTest` has that workload again, and checks that the state shrinks.
+
+**Attempts to break it.** No symbol went that a row still had, with 36,000 long names of which half were forgotten at each close, with and without restarts (`ForgottenSymbolsTest`). By reading, the new collections begin and step only where the old ones could, with the agenda empty.
+`CrowdedPaceTest` has each of its earlier cases again at its earlier level of room, so it is as strict as it was.

@@ -12,7 +12,10 @@ With several shards the ticks are made in one stage and pile up in the next. So 
 
 Under a manual clock, ticks before the time of day, and those that most depots had closed, were still made at once. They are now made in steps too, until three quarters of the lane's memory quota are used. So a depot whose history is loaded first has its answers while there is room, and the rest wait where the program used to be suspended.
 
-**Test.** `WrongTimeTest` and `LimitedTicksTest`. Its known bug demanded under 20 MiB of state, which would have held answers back while there was room. It now demands that the program is not suspended by a close that used to suspend it. So the state does still grow beyond 20 MiB, up to that share of the quota.
+**Test.** `WrongTimeTest` and `LimitedTicksTest`. A close that used to get a program suspended no longer does.
+
+**What remains.** Under a manual clock the state still grows, up to that share of the quota. The known bug that demands under 20 MiB had been replaced by the weaker demand above. It is back unchanged, and still fails.
+To stop making ticks at 20 MiB would hold back the answers of the depot that has closed (I5). To have both, an engine would have to give each row its ticks only when that row's depot has closed, and we did not build that.
 
 **Cost.** A large program gives the answers for the future ticks of a depot that has closed ahead only as their time comes. Then there are those refusals. One such fact has its whole request refused, with the lines in `far_ahead`. Future facts that are already stored are copied once in each retention. The members of a site have one new kind of reply.
 

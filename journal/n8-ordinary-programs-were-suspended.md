@@ -12,11 +12,19 @@
 The memory quota can be exceeded by 3% of itself for each lower lane.
 
 **Twins that each lack a program, after expiry (K27).** A program whose first facts had expired was never evaluated afresh. The twin now resumes it from its last `progress`, as an operator would. If that works for one of the two, the twin that lacked it can be copied, which mends the other.
-The known bug in `NeedlessSuspensionTest` blamed each program for ever, so that no copy could have helped. Its fault now ends after 20 s, within the same 90 s of waiting, and it also checks the answers.
+`NeedlessSuspensionTest` shows that for a fault that ends after 20 s, and for the twin that can be mended while the fault lasts.
 
 **Not mended.** If the look-back of both programs has expired, or a site is written off, each twin has the only state of one program, and the two checkpoints would have to be merged.
 They differ in their arrangements and in their places in other shards' outboxes, so we did not build that. Nothing is lost, and each program goes on at one twin. `NeedlessSuspensionTest` has this as a known bug.
 
+Nor is a twin mended whose watchdog has a verdict on a program that cannot be resumed. A verdict holds until the program has a new id, so each copy is suspended again. To lift it would let the program end that node again and again.
+The other twin goes on with the program. This is the first known bug of `NeedlessSuspensionTest`.
+
 ## Attempts to break it
 
 `spill --seed 42` and `backlog --seed 51` ran once more, and suspended nothing. The relatives that were found are the symbols of forgotten rows (see N2) and the twins after expiry, above.
+
+**The changed test.** That known bug had been made to pass by ending its fault after 20 s. A real verdict never ends, so the test was not wrong. It is back unchanged beside the easier case, and is still a known bug.
+
+**The twin that resumes a program.** With two shards, answers ahead of `progress`, rows that waited across it, and a restart at six moments around the resumption, a subscriber's old cursor got each further answer once at both nodes (`NeedlessSuspensionTest`).
+By reading, it takes the steps of a new plan, and a poll that too few nodes answer ends in a refusal. Nothing was found.

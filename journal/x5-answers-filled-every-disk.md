@@ -21,3 +21,13 @@ Only that twin suspends them. Its repair stops if the copy has no room, and is t
 **Test.** `AnswersFillDiskTest` and `OutboxesFillDiskTest`, with mutants. The known bug gave only one twin a short disk and expected both to stop. It now has one case for both disks and one for a single disk.
 
 **Cost.** While a twin lacks a program no fact expires, and the repair can come up to an hour after room has been made. The size of a checkpoint is an estimate, so state that compresses very well can be suspended although it would have fitted.
+
+## Attempts to break it
+
+Three faults were found in the simulator, and are fixed. Each has a test in `AnswersFillDiskTest` that fails without its fix. No real small disk was tried for these.
+
+- **A restart got an ordinary program suspended (P8).** The twin forgot how much smaller than the state its checkpoints were, and never wrote the one that would have told it. It now learns that from the checkpoint that it restores.
+- **So did state that went during a checkpoint.** All that was written was set against the state that was left at the end. With a large program removed meanwhile, another was taken for five times its size. Each program's bytes are now set against what it held when it was taken.
+- **A first copy of a twin took whatever room there was.** It is now given up once under 64 MiB are free and it has taken more than is left. It is tried again after two minutes, or as soon as the disk has more room.
+
+**Cost.** Until then the shard has one twin. A copy that would just have fitted into a nearly full disk is given up too.
