@@ -94,7 +94,9 @@ public final class DiskRoom {
     return false;
   }
 
-  /** So much state took so many bytes in the last checkpoint, which may be from before a restart. */
+  /**
+   * So much state took so many bytes in the last checkpoint, which may be from before a restart.
+   */
   void saved(long bytes, long state) {
     if (state > LEAST_ROOM_BYTES) {
       savedPerByte = (double) bytes / state;
