@@ -13,6 +13,6 @@ with any earlier time (`Moves`). A new member is filled from its partner, so the
 
 **What is impossible.** Let both members be replaced at once, from a backup, while their old machines are off or cut off, as they must be. No message has reached those machines since. So their disks, clocks and messages are the same
 as if nobody had replaced them, and in that case they must serve, since a depot that is cut off goes on. Only a lease that a site has to renew could stop them, and it would stop the other site too.
-They stop when they reach any node that knows of the move, and they delete nothing. The runbook's "Facts that an old copy took" gives their facts to the real log, each once, and `OldCopyIT` follows it.
+They stop when they reach any node that knows of the move, and they delete nothing. The runbook's "Facts that an old copy took" gives their facts to the real log, each once, and `PutBackByHandIT` follows it.
 
 **Attempts to break it.** Reading the greeting with TLS, a move back to the first machine and a reused data directory showed no fault. The case above is `MovesTest.norDoThoseOfTwoMembersThatWereMovedAtOnce`, a known bug.

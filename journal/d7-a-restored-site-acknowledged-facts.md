@@ -21,10 +21,10 @@ A member now gives its store the same mark as it opens it, on either of two kind
 `run/NAME.witness`, outside the data directory, names the store and its last durable write. That shows a volume that was rolled back, and an earlier disk.
 The store's file `ORIGIN` names the inode and the time of birth of its `SYNCED`. That shows a copy, also one of the fleet's whole directory. A copy that an original witness calls up to date, as after a move to a larger disk, is not marked.
 
-**Test.** `StoreWitnessTest`, and `OldCopyIT` on real processes.
+**Test.** `StoreWitnessTest`, and `PutBackByHandIT` on real processes.
 
 **Cost.** Each sync writes 16 more bytes, which are not synced. If both members' data and witnesses are copied elsewhere, the site's first start there waits for the catalog and every twin.
 
 **What is impossible.** Let every machine of a site be rolled back whole, by a snapshot beneath the file system, and start while its line is down. Each byte that its nodes can read, and each message that they get,
 is then the same as if the site had been switched off at the moment of the snapshot. That site must acknowledge, since a depot that is cut off goes on. So the other one acknowledges too.
-`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `OldCopyIT` follows.
+`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `PutBackByHandIT` follows.

@@ -8,4 +8,4 @@ The cases on real processes were run by hand, once each.
 | The ledger under faults | two faults, [fixed](d1-one-io-error-condemned-a-store.md) | `LedgerTest` |
 | Backups of the catalog | one fault, [fixed](d9-backups-failed-when-they-were-needed.md) | `CatalogBackupTest` |
 | A half-filled member is backed up | it is refused already | none new |
-| The runbook's commands | dismissed. Those for a silent depot, a close ahead, lost members, a spare's backup, an old copy, a write-off with its salvage, the catalog, a new depot, a resume and late facts did what it says | `BackupIT`, `OldCopyIT`, `WriteOffIT` |
+| The runbook's commands | dismissed. Those for a silent depot, a close ahead, lost members, a spare's backup, an old copy, a write-off with its salvage, the catalog, a new depot, a resume and late facts did what it says | `BackupIT`, `PutBackByHandIT`, `WriteOffIT` |

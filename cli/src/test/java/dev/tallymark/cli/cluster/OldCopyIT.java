@@ -1,5 +1,6 @@
 package dev.tallymark.cli.cluster;
 
+import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static dev.tallymark.cli.cluster.Shell.succeed;
 import static dev.tallymark.cli.cluster.Shell.tallymark;
@@ -8,116 +9,67 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A site runs on old copies of both its disks, while it hears no tally node. */
+/** A site is put back to an earlier moment while the whole fleet is down. */
 class OldCopyIT {
-  private static final List<String> SITE = List.of("d000-a", "d000-b");
-  private static final String SCANS = "/v1/facts/scan";
+  private static final long DAY = 86_400_000;
 
   @TempDir Path temp;
 
   @Test
-  void copiesThatWerePutBackByHandTakeNothingButARestartedSiteDoes() throws Exception {
-    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
-      Node owner = cluster.node("d000-a");
-      owner.insist("POST", SCANS, scan("Before", "d000", 1)).is(200);
-      cluster.node("t0").kill();
-      killSite(cluster);
-      for (String node : SITE) {
-        succeed(Shell.run("cp", "-a", cluster.node(node).data(), temp.resolve(node)));
-      }
-      startSite(cluster);
-      owner.insist("POST", SCANS, scan("After", "d000", 2)).is(200);
-
-      killSite(cluster);
-      for (String node : SITE) {
-        succeed(Shell.run("rm", "-r", cluster.node(node).data()));
-        Files.move(temp.resolve(node), cluster.node(node).data());
-      }
-      startSite(cluster);
-
-      Shell.eventually(
-          "a site that waits for the tally nodes",
-          () -> owner.listens() && owner.get("/v1/health").text().contains("was restored"));
-      owner.call("POST", SCANS, scan("Refused", "d000", 3)).is(503);
-    }
-  }
-
-  /** Follows "Facts that an old copy took" in docs/runbook.md. */
-  @Test
-  void whatOldMachinesTookIsGivenToTheSiteThatReplacedThem() throws Exception {
-    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
-      Node owner = cluster.node("d000-a");
-      Path dir = cluster.dir();
-      Path backup = temp.resolve("backup");
-      owner.insist("POST", SCANS, scan("Before", "d000", 1)).is(200);
-      succeed(tallymark("backup", "--dir", dir, "d000-b", "--to", backup));
-      changeMachines(cluster, "old", "none");
-      succeed(tallymark("restore", "--dir", dir, "d000-a", "--from", backup));
-      startSite(cluster);
+  void tallyNodesServeWhatTheyHaveAndEverythingNamesTheSite() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 2, "--tallies", 2, "--clock", "manual")) {
+      Node tally = cluster.node("t0");
+      List<Node> site = List.of(cluster.node("d001-a"), cluster.node("d001-b"));
+      tally.call("PUT", "/v1/programs/missing", program("missing")).is(201);
+      cluster
+          .node("d000-a")
+          .insist("POST", "/v1/facts/scan", scan("Lost", "d000", 1) + scan("Found", "d000", 1))
+          .is(200);
       cluster.closeAll(10);
-
-      cluster.node("t0").kill();
-      changeMachines(cluster, "new", "old");
-      startSite(cluster);
-      owner.insist("POST", SCANS, scan("Closed", "d000", 5)).is(200);
-      owner.insist("POST", SCANS, scan("Open", "d000", 20)).is(200);
-      killSite(cluster);
-
-      Path saved = temp.resolve("saved");
-      succeed(tallymark("backup", "--dir", dir, "d000-a", "--to", saved));
-      Shell.Outcome salvaged =
-          tallymark("salvage", "--dir", dir, "scan", "--from", saved, "--as", "d000");
-      succeed(salvaged);
-      String facts =
-          salvaged
-              .output()
-              .lines()
-              .filter(line -> line.startsWith("{"))
-              .collect(Collectors.joining("\n"));
-      changeMachines(cluster, "old", "new");
-      succeed(tallymark("up", "--dir", dir));
-      for (int time = 0; time < 2; time++) {
-        owner.insist("POST", SCANS + "?late=keep", facts).is(200);
+      for (Node member : site) {
+        member.kill();
+        succeed(
+            Shell.run(
+                "cp", "-a", member.data().toString(), temp.resolve(member.name()).toString()));
+      }
+      succeed(tallymark("up", "--dir", cluster.dir()));
+      site.getFirst().insist("POST", "/v1/facts/scan", scan("Found", "d001", DAY)).is(200);
+      cluster.closeAll(DAY + 1);
+      try (Subscriber missing = tally.subscribe("missing")) {
+        assertThat(missing.through(DAY + 1).column("parcel")).containsExactly("Lost");
       }
 
-      assertThat(owner.insist("GET", SCANS, "").is(200).text())
-          .containsOnlyOnce("\"Before\"")
-          .containsOnlyOnce("\"Open\"");
-      assertThat(owner.insist("GET", SCANS + "_late", "").is(200).text())
-          .containsOnlyOnce("\"Closed\"")
-          .doesNotContain("Before");
-    }
-  }
-
-  /** All that a machine keeps is renamed, so no node can tell that it was away. */
-  private void changeMachines(Cluster cluster, String leaving, String coming) throws Exception {
-    killSite(cluster);
-    for (String node : SITE) {
-      Path witness = cluster.dir().resolve("run").resolve(node + ".witness");
-      for (Path kept : List.of(cluster.node(node).data(), witness)) {
-        Files.move(kept, temp.resolve(leaving + " " + kept.getFileName()));
-        if (Files.exists(temp.resolve(coming + " " + kept.getFileName()))) {
-          Files.move(temp.resolve(coming + " " + kept.getFileName()), kept);
-        }
+      succeed(tallymark("down", "--dir", cluster.dir()));
+      for (Node member : site) {
+        Files.move(member.data(), temp.resolve("newer-" + member.name()));
+        Files.move(temp.resolve(member.name()), member.data());
       }
-    }
-  }
+      succeed(tallymark("up", "--dir", cluster.dir()));
 
-  private static void killSite(Cluster cluster) throws Exception {
-    for (String node : SITE) {
-      if (cluster.node(node).listens()) {
-        cluster.node(node).kill();
+      tally.awaitServing();
+      Shell.eventually(
+          "d001 to be named", () -> tally.get("/v1/health").text().contains("old_copy"));
+      assertThat(site.getFirst().get("/v1/health").is(503).text()).contains("old copy");
+      assertThat(
+              tally
+                  .get("/v1/programs/missing/waiting")
+                  .is(200)
+                  .json()
+                  .at("/troubles/0/depot")
+                  .asString())
+          .isEqualTo("d001");
+      assertThat(tally.as(cluster.adminToken()).get("/metrics").text())
+          .contains("tallymark_depot_trouble{depot=\"d001\",cause=\"old_copy\"} 1");
+      Shell.Outcome status = tallymark("status", "-c", cluster.dir().resolve("cluster.json"));
+      assertThat(status.status()).isEqualTo(1);
+      assertThat(status.output()).contains("d001: Its disks are an old copy");
+      try (Subscriber missing = tally.subscribe("missing")) {
+        Shell.eventually("the answer", () -> !missing.answers().isEmpty());
+        assertThat(missing.column("parcel")).containsExactly("Lost");
       }
-    }
-  }
-
-  private static void startSite(Cluster cluster) throws Exception {
-    for (String node : SITE) {
-      cluster.node(node).start();
     }
   }
 }
