@@ -21,7 +21,7 @@ A member now gives its store the same mark as it opens it, on either of two kind
 `run/NAME.witness`, outside the data directory, names the store and its last durable write. That shows a volume that was rolled back, and an earlier disk.
 The store's file `ORIGIN` names the inode and the time of birth of its `SYNCED`. That shows a copy, also one of the fleet's whole directory. A copy that an original witness calls up to date, as after a move to a larger disk, is not marked.
 
-**Test.** `StoreWitnessTest`, and `OldCopyIT` on real processes.
+**Test.** `StoreWitnessTest`, and `PutBackByHandIT` on real processes.
 
 **Cost.** Each sync writes 16 more bytes, which are not synced. If both members' data and witnesses are copied elsewhere, the site's first start there waits for the catalog and every twin.
 
@@ -32,3 +32,4 @@ is then the same as if the site had been switched off at the moment of the snaps
 **Attempts to break it.** By reading, none of these marks a sound store: a restart, a power cut at any step of `StoreWitness`, an upgrade, a full disk under the store or the witness, a refill, or a spare. A partner that is as strong vouches for one member's old disk, even while the site is cut off.
 One needless wait is left. If a member's data is copied to another machine without its witness, and has an entry that its partner lacks, the site waits for the catalog and every twin.
 [A backup that lacked only facts which had streamed](a-backup-can-lack-facts-that-streamed.md) did pass the check, and no longer does.
+`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `PutBackByHandIT` follows.
