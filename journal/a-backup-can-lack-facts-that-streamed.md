@@ -10,6 +10,7 @@ and writes it before any checkpoint. The point is outside the body, so twins sti
 
 **Test.** `LostSiteEdgesTest`, also with a power cut at every tally node, and two mutants. The simulator's drills no longer let a site outlive its backup by 2.5 s.
 `PrivateWireTest` now leaves the 8 bytes of the salted digest out of these messages, as it does for seals. It compares every other byte as before.
+The mutant of a twin that forgets the points of seals now names a case of `OldCopyTest` that has no tuples.
 
 **Cost.** About 12 bytes in each such message. A streamed answer waits for one more sync of its twin's disk, which it shares with all that came meanwhile. We did not measure that.
 The point may lie beyond the facts that the message follows from, so a backup that lacks only those later entries is refused too, as it would have been after the next seal.

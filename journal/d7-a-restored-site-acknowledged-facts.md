@@ -27,9 +27,8 @@ The store's file `ORIGIN` names the inode and the time of birth of its `SYNCED`.
 
 **What is impossible.** Let every machine of a site be rolled back whole, by a snapshot beneath the file system, and start while its line is down. Each byte that its nodes can read, and each message that they get,
 is then the same as if the site had been switched off at the moment of the snapshot. That site must acknowledge, since a depot that is cut off goes on. So the other one acknowledges too.
-`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `OldCopyIT` follows.
+`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `PutBackByHandIT` follows.
 
 **Attempts to break it.** By reading, none of these marks a sound store: a restart, a power cut at any step of `StoreWitness`, an upgrade, a full disk under the store or the witness, a refill, or a spare. A partner that is as strong vouches for one member's old disk, even while the site is cut off.
 One needless wait is left. If a member's data is copied to another machine without its witness, and has an entry that its partner lacks, the site waits for the catalog and every twin.
 [A backup that lacked only facts which had streamed](a-backup-can-lack-facts-that-streamed.md) did pass the check, and no longer does.
-`RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `PutBackByHandIT` follows.

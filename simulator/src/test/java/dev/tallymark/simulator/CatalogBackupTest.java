@@ -82,6 +82,7 @@ class CatalogBackupTest {
   void restoredASecondTimeItBringsNothingBackThatWasRemovedMeanwhile() {
     start();
     restoreOneNode();
+    assertThat(current().membership().gaps()).allMatch(gap -> gap.undone().isEmpty());
     fleet.propose(new Change.RemoveProgram(program("late").origin()));
     fleet.propose(new Change.RevokeToken("only in the backup"));
 
@@ -105,9 +106,17 @@ class CatalogBackupTest {
     assertThat(current().programs().keySet()).containsExactly("early", "late");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aMergeThatIsInterruptedBringsNothingBackThatWasRemovedMeanwhile(boolean byPowerCut) {
+  @Test
+  void aMergeThatIsInterruptedBringsNothingBackThatWasRemovedMeanwhile() {
+    interruptTheMergeAndRemove(true);
+  }
+
+  @Test
+  void norDoesOneThatIsOnlyCutOff() {
+    interruptTheMergeAndRemove(false);
+  }
+
+  private void interruptTheMergeAndRemove(boolean byPowerCut) {
     start();
     fleet.tally("t0").restore(backup);
     fleet.tally("t0").start();

@@ -52,6 +52,19 @@ class OldCopyTest {
   }
 
   @Test
+  void soIsOneThatLacksOnlyAClose() {
+    List<FakeDisk.Copy> backup = backUp();
+    fleet.close(25 * HOUR, "d000", "d001");
+    fleet.world.run(300);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    restore(backup);
+
+    restartTallies();
+
+    expectStopped();
+  }
+
+  @Test
   void anAnswerThatWasDeliveredAnInstantBeforeEveryProcessEndedIsKept() {
     List<FakeDisk.Copy> backup = backUpAndGoOn();
     fleet.world.runUntil(
@@ -96,6 +109,13 @@ class OldCopyTest {
 
   /** In the part that the backup lacks, d001 scans a parcel that would else be missing at d000. */
   private List<FakeDisk.Copy> backUpAndGoOn() {
+    List<FakeDisk.Copy> backup = backUp();
+    fleet.scan("found", "d001", 2 * HOUR, "arrive");
+    fleet.close(25 * HOUR, "d000", "d001");
+    return backup;
+  }
+
+  private List<FakeDisk.Copy> backUp() {
     fleet.scans(List.of("lost", "found"), "d000", HOUR, "arrive");
     fleet.close(HOUR, "d000", "d001");
     fleet.world.run(20_000);
@@ -103,8 +123,6 @@ class OldCopyTest {
         site("d001").stream().map(node -> fleet.member(node).disk().copy()).toList();
     // Just after both twins' turns to save.
     fleet.world.run(10_000 - fleet.world.wallMillis() % 10_000 + 1_000);
-    fleet.scan("found", "d001", 2 * HOUR, "arrive");
-    fleet.close(25 * HOUR, "d000", "d001");
     return backup;
   }
 
