@@ -283,6 +283,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K34: depots ran a forged plan](k34-depots-ran-a-forged-plan.md): each now checks it by its own schema.
 - [K35: `waiting` named no depot while disclosure was stuck](k35-waiting-named-nobody-for-a-disclosure.md)
 - [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
+- [A finished `ingest --history` could not be run again](a-finished-history-could-not-be-run-again.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)

@@ -19,3 +19,6 @@ The source stops if either copy names another topic, or if the depot knows of it
 
 That costs one call to Kafka for each close, and one to the depot each minute. A move to another Kafka needs the offsets to be reset. The ids are an entry of an old kind, so no stored format changed.
 A depot of an earlier build keeps no ids, and the source logs that. Its owner drops the forwarded call, so the source has to be able to reach that node itself, or wait for its upgrade.
+
+On real nodes, a depot of commit 08e68a77 answers `/v1/sources` with 404, which the source passes over. A new member whose owner is old gives 503 after 4 s, and the old one then gives the 404.
+So a source that knows both members may pause for some seconds each minute. No source was run against such a site.

@@ -21,3 +21,6 @@ By reading, one analyst's 192 questions could hold plans of 2 MiB each. Question
 
 150 calls of `why` about a program of 12,000 facts, followed by 60 questions of that size, then ended a tally node with 256 MiB. Each call kept the analysed rules while it waited, and nothing counted those.
 `RuleRoom` now does, and a large question gets 503 beyond its share (`PlanRoomTest`).
+
+On tally nodes with 256 MiB, one analyst's 60 deploys, 100 questions and 150 calls of `why` about the examples, each set at once and at one node, all succeeded.
+A restore stays unwatched, with no test. It only reads back state that was weighed when it was saved, and no input is known that makes it costly. Its size is not known beforehand, so a fixed bound would blame large and honest programs.

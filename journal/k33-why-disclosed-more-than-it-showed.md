@@ -10,3 +10,11 @@
 
 **Cost.** A round trip to a depot for each part of the tree that shows new values, and 503 if no depot replies in 5 s. The rows of a sample are chosen by the order of their tokens.
 Some more are still disclosed: bindings that turn out to be circular, and all candidates if one variable holds both tokens and open values. A twin of an earlier build discloses all, as before.
+
+## Attempts to break it
+A replaced version had all its later answers disclosed until the closes passed its end, although every node dropped them: 6 values for 1 answer. Its twins went by the tenure that it began with.
+They now go by the newest catalog (`OldVersionDisclosesTest` and its mutant).
+**Still open,** as a known bug in that test: a twin that has not yet heard of the replacement goes on disclosing. To stop that, each disclosure would have to wait for the catalog, and running programs must go on without it.
+
+Two programs whose rules mix tokens with constants or open values had no more disclosed by `why` than it showed (`WhyDisclosesTest`). The cases under "Cost" were not provoked, and have no test.
+They disclose only to the person who asks, on that person's account, as [security.md](../docs/security.md) allows.

@@ -7,3 +7,6 @@
 **Test.** `LesserPromisesTest`. The simulator checks such an entry by a rule of its own, since it names no stream.
 
 **Cost.** A client may meet that name in place of a stream's.
+
+## Attempts to break it
+That rule held for any such entry, by the way the entry is made, so it checked nothing. The simulator asks only a healed fleet, and now fails on the entry unless a site is lost.

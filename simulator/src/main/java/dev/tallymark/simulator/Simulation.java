@@ -542,9 +542,10 @@ public final class Simulation {
   private void checkWaiting(Tally.Waiting waiting) {
     DepotRecord depot = cluster.depots().get(waiting.depot());
     if (waiting.stream().equals(Tally.Waiting.DISCLOSURE)) {
+      // Every other site serves by now, and would have replied.
       Violation.check(
-          depot != null && waiting.through() < waiting.needed(),
-          "a depot that is asked to disclose holds progress back",
+          depot != null && cluster.depots().values().stream().anyMatch(DepotRecord::isLost),
+          "no disclosure is overdue in a healed cluster, unless a site is lost",
           waiting);
       return;
     }

@@ -16,20 +16,21 @@ import org.junit.jupiter.api.Test;
 
 /** The verdict is found on tokens, and only the candidates that are shown are disclosed. */
 class WhyDisclosesTest {
+  private static final String NO_LATER_SCAN = "!{ scan{parcel: p, at: u}, t < u, u <= t + 24h }";
+
+  private final QuestionFleet fleet =
+      new QuestionFleet(
+          1,
+          LesserPromisesTest.schemaText(),
+          Map.of("route_stop", List.of(), "region", List.of()),
+          1);
+
+  WhyDisclosesTest() throws IOException {}
+
   @Test
-  void candidatesThatAreNotShownStayHidden() throws IOException {
-    var fleet =
-        new QuestionFleet(
-            1,
-            LesserPromisesTest.schemaText(),
-            Map.of("route_stop", List.of(), "region", List.of()),
-            1);
+  void candidatesThatAreNotShownStayHidden() {
     Deployment missing = fleet.deploy("missing", example("missing"), StartPoint.BEGINNING);
-    for (int i = 0; i < 200; i++) {
-      fleet.play(
-          new Fact("scan", "d000", HOUR, List.of("P" + i, "d000", HOUR, "r", "arrive", 0L, "")));
-    }
-    fleet.closeAll(3 * HOUR, "d000", "d001", "d002");
+    scanManyParcels();
 
     Explanation why = fleet.why(missing, "missing", Map.of("depot", "d000"));
     assertThat(why.verdict()).isEqualTo(Explanation.Verdict.WAITING);
@@ -40,5 +41,49 @@ class WhyDisclosesTest {
                 fact.row().get("parcel") instanceof Term.Symbol(String parcel)
                     && parcel.matches("P\\d+"));
     assertThat(LesserPromisesTest.disclosed(fleet.world)).isBetween(10L, 20L);
+  }
+
+  @Test
+  void soDoTheyIfAnotherRuleHasAConstantInThatColumn() {
+    String source =
+        """
+        .decl o(p: symbol, t: time) .output o
+        o(p, t) :- scan{parcel: p, at: t}, %1$s.
+        o("some", t) :- scan{parcel: p, at: t}, %1$s.
+        """
+            .formatted(NO_LATER_SCAN);
+    Deployment mixed = fleet.deploy("mixed", source, StartPoint.BEGINNING);
+    scanManyParcels();
+
+    assertThat(fleet.why(mixed, "o", Map.of()).verdict()).isEqualTo(Explanation.Verdict.WAITING);
+    assertThat(LesserPromisesTest.disclosed(fleet.world))
+        .as("only what is shown is disclosed")
+        .isLessThanOrEqualTo(20);
+  }
+
+  @Test
+  void soDoTheyIfAnotherRuleGivesTheSameVariableOpenValues() {
+    String source =
+        """
+        .decl o(t: time) .output o
+        o(t) :- scan{parcel: p, at: t}, %s.
+        o(t) :- scan{route: p, at: t}, %s.
+        """
+            .formatted(NO_LATER_SCAN, NO_LATER_SCAN.replace("parcel", "route"));
+    Deployment mixed = fleet.deploy("mixed", source, StartPoint.BEGINNING);
+    scanManyParcels();
+
+    assertThat(fleet.why(mixed, "o", Map.of()).verdict()).isEqualTo(Explanation.Verdict.WAITING);
+    assertThat(LesserPromisesTest.disclosed(fleet.world))
+        .as("only what is shown is disclosed")
+        .isLessThanOrEqualTo(20);
+  }
+
+  private void scanManyParcels() {
+    for (int i = 0; i < 200; i++) {
+      fleet.play(
+          new Fact("scan", "d000", HOUR, List.of("P" + i, "d000", HOUR, "r", "arrive", 0L, "")));
+    }
+    fleet.closeAll(3 * HOUR, "d000", "d001", "d002");
   }
 }

@@ -3,20 +3,34 @@ package dev.tallymark.tally;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * Notices that new answers cannot reach this node. While programs run, every twin sends something
- * each second, so silence means a cut, dead twins, or that the fleet has removed this node.
+ * each second, so silence means a cut, dead twins, or that the fleet has removed this node. The
+ * nodes tell each other which shards they miss. If most miss one, the fault is that shard's, and
+ * nobody would gain by calling another node.
  */
 final class Isolation {
+  static final long TELL_EVERY_MILLIS = 2_000;
+
   private static final long PATIENCE_MILLIS = 15_000;
+
+  /** Early enough for the others to have heard it when their patience ends. */
+  private static final long TELL_AFTER_MILLIS = 8_000;
+
+  private static final long TOLD_FOR_MILLIS = 10_000;
+
+  private record Miss(String node, int shard) {}
 
   private final Clock clock;
   private final String self;
   private final Map<Integer, Long> shardHeardAt = new TreeMap<>();
+  private final Map<Miss, Long> toldAt = new HashMap<>();
   private long otherHeardAt;
   private boolean running;
 
@@ -47,22 +61,55 @@ final class Isolation {
     shardHeardAt.computeIfPresent(shard, (_, _) -> clock.steadyMillis());
   }
 
+  /** The shards to tell the other tally nodes of. */
+  List<Integer> missed() {
+    return silentFor(TELL_AFTER_MILLIS);
+  }
+
+  void missedBy(String node, int shard) {
+    heardFrom(node);
+    toldAt.put(new Miss(node, shard), clock.steadyMillis());
+  }
+
   /** Empty while answers can come, even from only its own twins and some depots. */
   Optional<String> trouble(Fleet fleet) {
-    if (!running) {
-      return Optional.empty();
-    }
-    for (Map.Entry<Integer, Long> shard : shardHeardAt.entrySet()) {
-      if (isLongAgo(shard.getValue())) {
-        return Optional.of("it has heard from no twin of shard " + shard.getKey() + " for 15 s");
+    for (int shard : silentFor(PATIENCE_MILLIS)) {
+      if (!isMissedByMost(shard, fleet)) {
+        return Optional.of("it has heard from no twin of shard " + shard + " for 15 s");
       }
     }
-    return fleet.tallies().size() > 1 && isLongAgo(otherHeardAt)
+    return running && fleet.tallies().size() > 1 && isOlder(otherHeardAt, PATIENCE_MILLIS)
         ? Optional.of("it has heard from no other node for 15 s")
         : Optional.empty();
   }
 
-  private boolean isLongAgo(long time) {
-    return clock.steadyMillis() - time > PATIENCE_MILLIS;
+  /** For a node that has no trouble of its own. */
+  Optional<String> warning() {
+    return silentFor(PATIENCE_MILLIS).stream()
+        .findFirst()
+        .map(
+            shard ->
+                "Most tally nodes hear from no twin of shard " + shard + ", so answers wait for it.");
+  }
+
+  private List<Integer> silentFor(long millis) {
+    return shardHeardAt.entrySet().stream()
+        .filter(shard -> running && isOlder(shard.getValue(), millis))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean isMissedByMost(int shard, Fleet fleet) {
+    long missing =
+        fleet.tallies().stream().filter(node -> node.equals(self) || misses(node, shard)).count();
+    return 2 * missing > fleet.tallies().size();
+  }
+
+  private boolean misses(String node, int shard) {
+    return toldAt.get(new Miss(node, shard)) instanceof Long at && !isOlder(at, TOLD_FOR_MILLIS);
+  }
+
+  private boolean isOlder(long time, long millis) {
+    return clock.steadyMillis() - time > millis;
   }
 }

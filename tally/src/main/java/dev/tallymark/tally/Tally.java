@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** What clients can ask of any tally node. Programs come and go through the catalog. */
 public interface Tally {
+  /** Ends the reason of a node that still takes calls, although its health is bad. */
+  String ISOLATED = ", so its subscribers may be getting nothing";
+
   /** What a subscriber is told. {@code cursor} resumes after it, at any tally node. */
   sealed interface Event {
     /** Empty if the last one that was not is to be used. */
@@ -234,8 +237,13 @@ public interface Tally {
     done.accept(new DisclosureResult.Unavailable());
   }
 
-  /** Whether it is {@linkplain #readiness ready}, and new answers can reach it. */
+  /** Whether it is {@linkplain #readiness ready}, and gets what answers the other nodes get. */
   Health health();
+
+  /** What holds answers back at most nodes, although this one is well. */
+  default Optional<String> warning() {
+    return Optional.empty();
+  }
 
   /**
    * Whether it has caught up with the critical and the normal lane. A node that is cut off later

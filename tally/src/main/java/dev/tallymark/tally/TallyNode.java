@@ -158,6 +158,7 @@ public final class TallyNode implements Tally {
         lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
 
     lookout = new Lookout(host, catalog, sites, new Here());
+    tellMissedShards();
     new Understudy(host, catalog, answers);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
@@ -307,8 +308,18 @@ public final class TallyNode implements Tally {
     Health readiness = readiness();
     return readiness instanceof Health.Serving
             && isolation.trouble(catalog.current()).orElse(null) instanceof String trouble
-        ? new Health.NotServing(trouble + ", so its subscribers may be getting nothing")
+        ? new Health.NotServing(trouble + ISOLATED)
         : readiness;
+  }
+
+  @Override
+  public Optional<String> warning() {
+    return isolation.warning();
+  }
+
+  private void tellMissedShards() {
+    isolation.missed().forEach(lookout::tellMissed);
+    host.clock().after(Isolation.TELL_EVERY_MILLIS, this::tellMissedShards);
   }
 
   @Override
@@ -515,6 +526,11 @@ public final class TallyNode implements Tally {
     @Override
     public Health health() {
       return TallyNode.this.health();
+    }
+
+    @Override
+    public void missedBy(String node, int shard) {
+      isolation.missedBy(node, shard);
     }
 
     @Override

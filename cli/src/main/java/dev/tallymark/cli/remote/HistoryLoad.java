@@ -105,7 +105,7 @@ final class HistoryLoad {
             : Together.each(manual, depot -> handOver(depot, clock)).stream()
                 .flatMap(Optional::stream)
                 .toList();
-    history.delete();
+    history.deleteRows();
     if (options.keepOpen) {
       return "Nothing is closed.";
     }

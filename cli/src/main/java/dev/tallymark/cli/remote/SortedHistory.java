@@ -147,13 +147,13 @@ final class SortedHistory {
         clock);
   }
 
-  /** Deletes only its own files, since the work directory may be one that holds others. */
-  void delete() throws IOException {
-    Files.deleteIfExists(progressFile());
+  /**
+   * Deletes only its own files, since the work directory may be one that holds others. The note
+   * that all rows were sent stays, so that the same load may be run again.
+   */
+  void deleteRows() throws IOException {
+    save(0, 0, 0, List.of(), List.of(), progress.sentBefore);
     deleteRunsBut(List.of());
-    if (list(work).isEmpty()) {
-      Files.delete(work);
-    }
   }
 
   private String findInputs(Path directory) throws IOException {

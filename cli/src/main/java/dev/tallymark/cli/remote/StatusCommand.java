@@ -3,6 +3,7 @@ package dev.tallymark.cli.remote;
 import dev.tallymark.client.Calls;
 import dev.tallymark.client.Patience;
 import dev.tallymark.server.Json;
+import dev.tallymark.tally.Tally;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -48,8 +49,8 @@ public final class StatusCommand extends RemoteCommand {
                 .toList();
     List<ObjectNode> nodes = Together.each(listed, node -> probe(fleet, node));
     ObjectNode report = Json.object();
-    List<URI> tallies =
-        nodes.stream().filter(node -> !node.has("depot") && serves(node)).map(Fleet::url).toList();
+    List<URI> serving = talliesAmong(nodes, StatusCommand::serves);
+    List<URI> tallies = serving.isEmpty() ? talliesAmong(nodes, StatusCommand::isIsolated) : serving;
     var summary = new Table().row("tally nodes", share(nodes, node -> !node.has("depot")));
     if (nodes.stream().anyMatch(node -> node.has("depot"))) {
       summary.row("depots' nodes", share(nodes, node -> node.has("depot")));
@@ -171,6 +172,15 @@ public final class StatusCommand extends RemoteCommand {
         + " of "
         + nodes.stream().filter(which).count()
         + " serve";
+  }
+
+  private static List<URI> talliesAmong(List<ObjectNode> nodes, Predicate<JsonNode> which) {
+    return nodes.stream().filter(node -> !node.has("depot")).filter(which).map(Fleet::url).toList();
+  }
+
+  /** The last tally node that runs can still tell of the fleet. */
+  private static boolean isIsolated(JsonNode node) {
+    return node.path("reason").asString("").contains(Tally.ISOLATED);
   }
 
   private static boolean serves(JsonNode node) {

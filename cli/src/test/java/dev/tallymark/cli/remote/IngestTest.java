@@ -52,6 +52,24 @@ class IngestTest {
   }
 
   @Test
+  void aLoadThatHasEndedMayBeRunAgainButNotWithOtherRows() throws Exception {
+    FakeNodes.Script handedOver =
+        request ->
+            request.target().equals("/v1/clock") ? Reply.ok("{'mode': 'wall'}") : depot(request);
+    write("archive/scan/a.csv", "depot,at\nd0,1\nd0,2\n");
+    loadHistory(this::depot).exits(0);
+    for (int again = 0; again < 2; again++) {
+      stored.clear();
+      loadHistory(handedOver).exits(0);
+      assertThat(stored).hasSize(2);
+    }
+
+    write("archive/scan/b.csv", "depot,at\nd0,3\n");
+    assertThat(loadHistory(handedOver).exits(1)).contains("Nothing was sent");
+    assertThat(stored).hasSize(2);
+  }
+
+  @Test
   void aHistoryGoesOnPastRowsThatHaveExpired() throws Exception {
     write("archive/scan/a.csv", "depot,at\nd0,1\nd0,2\n");
     var handedOver = new AtomicBoolean();

@@ -52,8 +52,10 @@ class SortedHistoryTest {
     assertThat(history.progress().runs()).hasSizeLessThanOrEqualTo(3);
     assertThat(history.progress().depots()).containsExactly("d0", "d1");
     assertThat(clocksOf(history)).isEqualTo(LongStream.rangeClosed(0, 90).boxed().toList());
-    history.delete();
-    assertThat(directory.resolve(".sorted")).doesNotExist();
+    history.deleteRows();
+    assertThat(directory.resolve(".sorted").toFile().list())
+        .containsExactly("history-progress.json");
+    assertThat(open().progress().depots()).isEmpty();
   }
 
   @Test

@@ -312,6 +312,7 @@ public final class Api {
 
   private static ObjectNode tallyHealth(Tally tally) {
     ObjectNode json = Json.object().put("whole", tally.isWhole());
+    tally.warning().ifPresent(warning -> json.put("warning", warning));
     List<SiteTrouble> troubles = tally.troubles();
     return troubles.isEmpty() ? json : json.set("troubles", FleetJson.troubles(troubles));
   }

@@ -39,6 +39,8 @@ import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -121,6 +123,10 @@ public final class Twin {
   private final List<Runnable> leaving = new ArrayList<>();
 
   private Fleet fleet;
+
+  /** Where the tenure of each run of an earlier version ends, by the newest catalog. */
+  private Map<Long, Long> endings = Map.of();
+
   private ProgramSet programs = ProgramSet.NONE;
 
   private boolean sealsMoved = true;
@@ -235,6 +241,7 @@ public final class Twin {
   /** Takes the fleet as the twin's lane sees it. */
   public void follow(Fleet newer) {
     fleet = newer;
+    endings = endingsIn(fleet);
     evaluations.follow(fleet);
     if (evaluations.all().isEmpty() && !fleet.programs().isEmpty()) {
       // No seal comes to such a twin, but the depots wait for a checkpoint of this version.
@@ -464,9 +471,25 @@ public final class Twin {
     if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, item);
     } else if (!isBeforeStart(planned, item.tuple())
-        && planned.program().tenure().includes(item.tuple().stamp())) {
+        && planned.program().tenure().includes(item.tuple().stamp())
+        && !wouldBeDisclosedInVain(item)) {
       notary.add(item);
     }
+  }
+
+  /** A replacement cuts a tenure short while its run goes on, and no node keeps the rest. */
+  private boolean wouldBeDisclosedInVain(Item.Derived answer) {
+    return endings.get(answer.program()) instanceof Long until
+        && answer.tuple().stamp() > until
+        && DisclosureQueue.hasTokens(answer);
+  }
+
+  private static Map<Long, Long> endingsIn(Fleet fleet) {
+    var endings = new HashMap<Long, Long>();
+    fleet.programs().values().stream()
+        .filter(run -> run.tenure().until() != Time.FOR_EVER)
+        .forEach(run -> endings.put(run.id(), run.tenure().until()));
+    return endings;
   }
 
   /**

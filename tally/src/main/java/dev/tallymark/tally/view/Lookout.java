@@ -30,13 +30,18 @@ public final class Lookout {
     void twin(int shard, Consumer<TwinView> reply);
 
     View.Output output(Deployment program);
+
+    /** That node has not heard from the shard for a while. */
+    void missedBy(String node, int shard);
   }
 
   private enum Kind {
     ASK_NODE,
     ASK_TWIN,
     NODE,
-    TWIN
+    TWIN,
+    /** A node of an earlier build drops it. */
+    MISSED
   }
 
   private record Round(long name, View view, List<Consumer<View>> askers) {}
@@ -72,6 +77,15 @@ public final class Lookout {
             fleet, new TreeMap<>(), shards, new HashMap<>(), sites.troubles(), sites.reports());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
+  }
+
+  /** Tells the other tally nodes that this one has not heard from the shard for a while. */
+  public void tellMissed(int shard) {
+    for (String node : catalog.current().tallies()) {
+      if (!node.equals(host.name())) {
+        send(node, message(0, Kind.MISSED).natural(shard));
+      }
+    }
   }
 
   private void ask(long name, int tries) {
@@ -125,6 +139,7 @@ public final class Lookout {
         Health health = trouble.isEmpty() ? new Health.Serving() : new Health.NotServing(trouble);
         note(name, view -> view.nodes().put(from, health));
       }
+      case MISSED -> here.missedBy(from, below(catalog.current().shards().size(), in));
       case TWIN -> {
         int shard = below(catalog.current().shards().size(), in);
         note(name, view -> view.shards().get(shard).put(from, TwinView.read(in)));

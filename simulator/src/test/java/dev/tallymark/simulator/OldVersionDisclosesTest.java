@@ -1,0 +1,63 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.Reviser.hits;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** A version that ends at 3 h has nothing disclosed for what it would have given later. */
+class OldVersionDisclosesTest {
+  private final ScriptedFleet fleet = ScriptedFleet.blinded(1, 3, 1);
+  private final Reviser reviser = new Reviser(fleet, "t0");
+  private final Deployment program = fleet.deploy("hit", hits("arrive"));
+
+  @Test
+  void afterTheReplacement() {
+    assertThat(reviser.replace(program, hits("depart"), 3 * HOUR)).isEqualTo(done(3 * HOUR, "hit"));
+    fleet.scan("early", "d000", 2 * HOUR, "arrive");
+    scanLaterOnes();
+    fleet.close(5 * HOUR, "d000");
+    fleet.settle();
+
+    assertThat(reviser.rowsAt("t0", program)).containsExactly("early v1");
+    assertThat(LesserPromisesTest.disclosed(fleet.world)).isBetween(1L, 2L);
+  }
+
+  @Test
+  void aReplacementThatComesLaterKeepsTheAnswersBetween() {
+    reviser.replace(program, hits("depart"), 3 * HOUR);
+    reviser.replace(reviser.now("hit"), hits("lost"), 6 * HOUR);
+    scanLaterOnes();
+    fleet.scan("between", "d000", 6 * HOUR, "depart");
+    fleet.scan("after", "d000", 6 * HOUR + 1, "depart");
+    fleet.scan("last", "d000", 7 * HOUR, "lost");
+    fleet.close(8 * HOUR, "d000");
+    fleet.settle();
+
+    assertThat(reviser.rowsAt("t0", program)).containsExactly("between v2", "last v3");
+    assertThat(LesserPromisesTest.disclosed(fleet.world)).isBetween(2L, 4L);
+  }
+
+  @Test
+  @KnownBug("no value is disclosed")
+  void whileATwinHasNotHeardOfTheReplacement() {
+    var outcome = reviser.begin(program, hits("depart"), OptionalLong.of(3 * HOUR));
+    fleet.world.runUntil(() -> reviser.now("hit").tenure().version() == 2, 30_000);
+    fleet.catalog.setCutOff("t1", true);
+    assertThat(reviser.finish(outcome)).isEqualTo(done(3 * HOUR, "hit"));
+    scanLaterOnes();
+    fleet.settle();
+
+    assertThat(reviser.rowsAt("t0", program)).isEmpty();
+    assertThat(LesserPromisesTest.disclosed(fleet.world)).as("no value is disclosed").isZero();
+  }
+
+  private void scanLaterOnes() {
+    fleet.scans(List.of("A", "B", "C", "D", "E"), "d000", 4 * HOUR, "arrive");
+  }
+}
