@@ -126,7 +126,8 @@ class Scanner:
 class Subscriber:
     """Follows one program. Unless it is tied to a node it moves every few seconds, with Last-Event-ID."""
 
-    def __init__(self, run, name, node=None, cursor=None):
+    def __init__(self, run, name, node=None, cursor=None, patience=8):
+        self.patience = patience  # the seconds of silence after which one that is tied to a node connects again
         self.run, self.name, self.node, self.random = run, name, node, random.Random(f"{run.seed}{name}")
         self.progress, self.cursor, self.rows, self.stopped, self.events = -1, cursor, set(), False, []
         self.moves, self.suspended = 0, False
@@ -149,7 +150,7 @@ class Subscriber:
 
     def listen(self, node):
         fleet, end = self.run.fleet, time.time() + (600 if self.node else self.random.uniform(0.3, 8))
-        link = connect(fleet.known[node]["url"], 8 if self.node else 3)
+        link = connect(fleet.known[node]["url"], self.patience if self.node else 3)
         try:
             link.request("GET", f"/v1/programs/{self.name}/answers", headers={
                 "Authorization": "Bearer " + fleet.config["analyst_token"],

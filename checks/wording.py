@@ -39,7 +39,8 @@ class Script:
 
     def deploy(self, name, text, query=""):
         self.expect(201, "PUT", f"/v1/programs/{name}{query}", text)
-        self.followers[name] = [Subscriber(self.t, name, node) for node in self.f.tallies]
+        # They must not hang up by themselves, and a stream may be silent for up to 15 s.
+        self.followers[name] = [Subscriber(self.t, name, node, patience=15) for node in self.f.tallies]
 
     def has(self, name, through, *rows):
         """Each row ends with its version. Once `progress` is that far, every node has given just these, each once."""
@@ -126,7 +127,7 @@ def splits(t):
         got = sorted(tuple(data["row"].values()) for kind, _, data in follower.events if kind == "answer")
         t.probe("api", got == sorted([row[:2] for row in zoned] + [("B", "east"), ("H", "west"), ("K", "west")]), f"zoned has {got}")
         t.probe("api", sum(kind == "open" for kind, _, _ in follower.events) == 1,
-                "a subscriber did not stay connected")
+                f"a subscriber did not stay connected: {[(kind, round(when)) for kind, when, _ in follower.events]}")
     for depot in t.named:
         book = t.fleet.ask(f"{depot}-b", "GET", "/v1/disclosures", admin=True).json.get("programs", {})
         t.probe("api", all(set(book.get(name, ())) == {"values", "tuples", "bytes"} for name in ("seen", "gone")), f"the ledger is {book}")
