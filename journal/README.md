@@ -188,13 +188,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
-- [K25: a resumed subscriber can get a repeat (open)](k25-a-resumed-subscriber-can-get-a-repeat.md)
+- [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
 - [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
+- [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
+- [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
 - [Waits that were too short](waits-that-were-too-short.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
@@ -250,6 +252,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D14: answers could not be derived again after 64 versions](d14-old-versions-were-forgotten.md)
 - [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
 - [M2: lesser promises that are still broken](m2-lesser-broken-promises.md): none is fixed, and most have a test that is expected to fail.
+- [M4: what the simulator let through](m4-the-simulators-excuses.md)
+- [The simulator's campaigns after the fixes](simulator-campaigns-after-the-fixes.md)
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
@@ -272,6 +276,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
 - [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
 - [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
+- [M3: Smaller points about disks and backups](m3-durability.md)
 - [M3: Smaller faults in security](m3-smaller-faults-in-security.md)
 - [K32: strangers could close a scanner's new connections](k32-strangers-closed-scanners-connections.md): fixed for idle strangers, and not for a flood.
 - [K33: `why` disclosed more than it showed](k33-why-disclosed-more-than-it-showed.md): its probes now keep their tokens.

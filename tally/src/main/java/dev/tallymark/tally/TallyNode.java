@@ -100,8 +100,9 @@ public final class TallyNode implements Tally {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
   }
 
-  public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
-    this.host = host;
+  public TallyNode(Host machine, Genesis genesis, Catalog catalog, long heapBytes) {
+    // Tally nodes take each other's tuples and answers by a program's id alone.
+    host = machine.hearingOnly(catalog::sharesHistoryWith);
     this.catalog = catalog;
 
     genesis.schemas().follow(catalog);
@@ -192,13 +193,18 @@ public final class TallyNode implements Tally {
     if (suspended(program).isPresent()) {
       done.accept(Optional.of(new Held(List.of(), false)));
     } else {
-      // The version that progress has reached.
-      Deployment run =
-          program.earlierRuns().stream()
-              .filter(one -> answers.progress(program) < one.tenure().until())
-              .findFirst()
-              .orElse(program);
-      new HeldAnswers(inquiries, planOf(run), disclosures, asker, done).gather();
+      List<Deployment> owing =
+          program.versionRuns().stream()
+              .filter(
+                  run ->
+                      run.id() == program.id() || answers.progress(program) < run.tenure().until())
+              .toList();
+      HeldVersions.gather(
+          owing,
+          (run, then) ->
+              new HeldAnswers(inquiries, planOf(run), run.tenure(), disclosures, asker, then)
+                  .gather(),
+          done);
     }
   }
 

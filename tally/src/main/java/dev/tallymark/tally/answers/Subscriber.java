@@ -43,6 +43,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private boolean cancelled;
   private long positionWhenTold;
   private long position;
+
+  /** The log's sum at the position {@code summed}. */
+  private long sum = AnswerLog.NO_SUM;
+
+  private long summed;
   private long through;
   private long told = Time.NEVER;
   private long toldExpired = Time.NEVER;
@@ -62,7 +67,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     ahead = new Ahead(named, namedThrough);
     Optional<Bookmark.Place> here =
         bookmark
-            .flatMap(mark -> mark.placeIn(log.name()))
+            .flatMap(mark -> mark.likePlaceIn(log).or(() -> mark.placeIn(log.name())))
             .filter(place -> place.position() <= log.length());
     elsewhere = bookmark.map(mark -> mark.placesOutside(log.name())).orElse(List.of());
     sent = here.map(Bookmark.Place::position).orElse(0L);
@@ -96,6 +101,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       position = read.isEmpty() ? end : position;
       for (AnswerLog.Stored stored : read) {
         position = stored.position() + 1;
+        summed = position;
+        sum = stored.sum();
         long covered = log.coveredAt(stored);
         if ((had == Time.NEVER || covered > had)
             && !log.hasExpired(stored.tuple().stamp())
@@ -203,6 +210,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   @Override
   public String cursor() {
+    if (summed != position && !log.isRemoved()) {
+      summed = position;
+      sum = log.sumOfFirst(position);
+    }
     return new Bookmark(
             log.program(),
             log.name(),
@@ -212,7 +223,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             named,
             namedThrough,
             OptionalLong.of(fleet),
-            elsewhere)
+            elsewhere,
+            summed == position ? sum : AnswerLog.NO_SUM)
         .encode();
   }
 }
