@@ -285,6 +285,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
+- [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)

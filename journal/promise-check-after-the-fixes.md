@@ -1,6 +1,6 @@
 # The checks from outside, after the fixes
 
-Someone who wrote none of the product's code ran these, two fleets at a time, with a load of 15 to 150 on 32 cores. Every run is listed.
+Someone who wrote none of the product's code ran these, two fleets at a time, with a load of 15 to 150 on 32 cores. Every run is listed. Those of the promise check had 20 to 120 s of faults.
 No run showed a lost fact, or an answer that was false, early or withdrawn.
 
 ## What they found
@@ -8,8 +8,8 @@ No run showed a lost fact, or an answer that was false, early or withdrawn.
 | finding | in | state |
 | --- | --- | --- |
 | A tally node that was cut off gave an older `expired_through` than the others had given (R4, P2). An earlier record has a stale list of versions, which the judge now names as such | the product | such reads get 503 since 40081f42 |
-| After a replacement shortens a window, a row that the new rules make final after its time can bear the old, longer need (B7). The row is right, and no `progress` passed it | the product | @B7@ |
-| `ingest --history`, run again after a load that had ended, exits with 1 and says that the history would be late. Nothing is harmed | the product | @HISTORY@ |
+| After a replacement shortens a window, a row that the new rules make final after its time can bear the old, longer need (B7). The row is right, and no `progress` passed it | the product | **open,** with no scripted test. It was in `left_region`, whose depots come from a table, on a build that had the earlier fix |
+| `ingest --history`, run again after a load that had ended, exits with 1 and says that the history would be late. Nothing is harmed | the product | the message is mended; it still exits with 1 |
 | A subscriber that reconnects more often than it takes to read the answers between two `progress` events never advanced. No promise says that it does | the product | a cursor keeps its places at other nodes since ce230347, but each node may still repeat such a stretch once |
 
 ## The promise check
@@ -26,15 +26,19 @@ No run showed a lost fact, or an answer that was false, early or withdrawn.
 | 13ac1998 | 413 | `history`, `limits`, `moves` | no finding |
 | 97f8fced | 421 | `versions` | **failed:** four rows with the old need |
 | 18b4bf32 | 421 | `upgrade` from 08e68a77 | no finding |
-@MORE@
+| 9d9da19e | 441 | `versions`, `retention`, `moves`, `clocks`, `restores`, `history` | no finding |
 
-It now also exercises R4, L3, S4, H10, C6, the Kafka sink, `ingest --history`, `move-node` and restores of the catalog. It still leaves out the console.
+It now also exercises R4, L3, S4, H10, C6, the Kafka sink, `ingest --history`, `move-node` and restores of the catalog. Taken together, these runs exercised all 99 promises. It still leaves out the console.
 The judge holds every line of a list of versions or tables against the calls, at every node, and each `start` against the one that was asked for.
 There are 30 new forgeries, and each was caught. So were the older ones of `calm`, `clocks` and `connectors`; those of the other scenarios were not tried again.
 
 ## A hundred depots
 
-@HUNDRED@
+`bin/long-checks hundred-depots` is the promise check's scenario `large`. It ran once, on 82b89455 with seed 431 and 120 s of faults, and had **no finding**.
+100 depots founded the fleet and one joined, so there were 202 depot processes, four tally nodes and the fault proxy. The load was 70 to 125.
+There were 27 kills, 14 pauses and 17 cuts, of up to ten sites at once or of tally nodes. The fleet healed within 18 s each time.
+44 programs were deployed, and there were 25 replacements and 13 new tables. Of those, 7 programs and 12 replacements overlapped a fault.
+All 229,718 answers that were read were held against the models. The rate was low: 11,106 facts in all.
 
 ## The independent check
 
@@ -46,7 +50,8 @@ All with seed 402.
 | 13ac1998 | `rot`, `spill`, `overlap` | **failed:** with no limit on its moves, one subscriber never advanced |
 | 97f8fced | `backlog`, `moves`, `starts`, `burst`, `midway`, `delivered`, `resumes`, `deadlines`, `versions`, `interface`, `wall`, `quotas`, `holiday`, `priorities` | passed |
 | 97f8fced | `splits` | **failed:** two subscribers connected twice. They hung up after 8 s of silence, where 15 are allowed, and the audit log shows a quiet stretch of about 8 s. Their events were not kept, so this cause is likely and not proved. They now wait 15 s |
-@OLD@
+| 18b4bf32 | `rot`, `spill`, `overlap` and `splits`, with the changed subscribers; `lookback`, `blinding`, `writeoff` | passed |
+| 82b89455 | `rewrites`, `rolling`, `questions`, `growth`, `reasons` | passed |
 
 ## Changes to the checks, read a second time
 
@@ -67,7 +72,7 @@ All with seed 402.
 | `timed` let a missed limit pass on an overloaded machine | Removed. The scenario is then inconclusive, and the check exits with 2. No limit was missed in these runs |
 | A row from before a `start` "may come, and need not" | Removed. It must come if it has a later derivation, and must not otherwise. Five models list only first derivations, so the second half is not checked for them |
 | A cap of 0 had an empty ledger only before the faults | A crash does add a reservation. After the faults, ten more questions must now add nothing |
-| `rebuilding` | Kept. It allows one reason for a suspension, which H5 promises, while the fleet heals from the loss of two tally disks. Every answer and the resume are still demanded. @REBUILD@ |
+| `rebuilding` | Kept. It allows one reason for a suspension, which H5 promises, while the fleet heals from the loss of two tally disks. Every answer and the resume are still demanded. It excused nothing in these runs, which had ten such losses |
 | A subscription to a short-lived program is dropped if it took over 1.5 s | Kept, and it does hide something: a node that is cut off may serve the name's earlier holder, since running programs go on without a quorum (P5) |
 
 ## Why `bin/test` runs none of these

@@ -55,7 +55,7 @@ One limit is left that could be lifted only at a cost without bound. Where nothi
   On real nodes, a change of priority two hours after a replacement lost 10 of 47 alerts under a `progress` that covered them, and it loses none now. The simulator had missed it, since it plans again through `PlanLoader`.
   The promise check once missed three such rows. Its record was not kept, but that scenario does resume programs and change their priority.
   Both ways now make the same plan, which `ReplannedHandoverTest` checks, also with a predecessor under a later schema. The cost is that such a run reads the old look-back again.
-- **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean.
+- **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean. It has since [shown again](promise-check-after-the-fixes.md), in a program whose depots come from a table, so a part is open.
 - **To put an earlier text again got the 422 of a `restore`,** whose advice was to do just that. Such a text was always read under its old schema. It is now read under the newest if it is refused for that reason, and `ReplaceIT` shows it.
   One text can now stand for two revisions, so a resume and a `restore` go by the version's own revision, and no longer by its text.
 - Some 200 seeds of three versions in a row, with the last planned again, lost nothing. `HandoverTest` keeps 40. Of 1,300 pairs of other shapes, none was refused or gave a wrong row. One lost rows that the old rules derive from a fact after `T`, which is the limit above.
