@@ -89,7 +89,9 @@ final class Isolation {
         .findFirst()
         .map(
             shard ->
-                "Most tally nodes hear from no twin of shard " + shard + ", so answers wait for it.");
+                "Most tally nodes hear from no twin of shard "
+                    + shard
+                    + ", so answers wait for it.");
   }
 
   private List<Integer> silentFor(long millis) {

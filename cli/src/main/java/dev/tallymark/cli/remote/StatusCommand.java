@@ -50,7 +50,8 @@ public final class StatusCommand extends RemoteCommand {
     List<ObjectNode> nodes = Together.each(listed, node -> probe(fleet, node));
     ObjectNode report = Json.object();
     List<URI> serving = talliesAmong(nodes, StatusCommand::serves);
-    List<URI> tallies = serving.isEmpty() ? talliesAmong(nodes, StatusCommand::isIsolated) : serving;
+    List<URI> tallies =
+        serving.isEmpty() ? talliesAmong(nodes, StatusCommand::isIsolated) : serving;
     var summary = new Table().row("tally nodes", share(nodes, node -> !node.has("depot")));
     if (nodes.stream().anyMatch(node -> node.has("depot"))) {
       summary.row("depots' nodes", share(nodes, node -> node.has("depot")));
