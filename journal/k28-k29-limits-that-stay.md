@@ -8,3 +8,8 @@
   if the plan can send rows only from others that it names, or only for later facts. Any other question fails at once, since its answers may be among those facts. That cost nothing.
 
 **The tests.** `LimitsThatStayTest` has one for each. The first two are expected to fail.
+
+## Attempts to break it
+
+Both arguments hold, but each shows only that some such requests cannot be carried out. The refusals are wider. A reader whose state happens to have all the rows that it needs is refused too, and so is a newcomer in a fleet where nobody has been told any `progress`.
+The two tests are of that wider kind. A program that names other depots was tried beside a holiday too (`HolidayPromiseTest`), and was right.

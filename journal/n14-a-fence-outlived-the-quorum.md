@@ -24,3 +24,9 @@ An answer of the old version past the time is false in the first run, and one of
 **The tests.** `ChangesThatWouldWaitTest` has one for each way out, one that a bound node does not guess, and one for the rest that is expected to fail.
 
 **What it cost.** One more kind of message, and two more fields in a poll. A fence stands for two more round trips and a sync. A node that restarts behind a fence cannot know whether it has replied, and waits.
+
+## Attempts to break it
+
+`FaultsBehindFenceTest` lets a fault come at every second millisecond of a fence: the owner pauses, or a voter hears no more of it, loses power or goes back to an old disk. Then the earlier polls and replies come again, in reverse.
+No change took force below a row that a node had given. By reading, a node that is added or removed behind a fence, and a reply from an earlier life, do no harm either.
+The test that was expected to fail now passes with its body unchanged. The mutant of an owner that gives up needs its new test, since the 4 s now end the old test's fence too.

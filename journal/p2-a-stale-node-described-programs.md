@@ -10,3 +10,11 @@
 **The tests.** `ApiTest#withNoQuorumNothingIsDescribedThatMayHaveChanged`, and `OldDiskRulesTest`. The test of what is served with no quorum now asks for a program's answers, and not for its description.
 
 **What it cost.** Those calls fail without a quorum, and a draft takes one read of the catalog.
+
+## Attempts to break it
+
+The fix stopped two commands without a quorum, against P5: `tail` and `waiting` each read the program's description, and gave up. `tail` now takes the outputs from a page of answers if no node describes the program, and both take its state from the fleet's view.
+They then start some seconds later, and `tail` cannot remark on undefined results. `CommandsWithoutQuorumTest` shows both.
+
+By reading, `export`, the Java and Python subscribers, the sinks and the console's Watch page need no description. The console's editor needs a quorum.
+The changed cases of `ApiTest` are as strict as they were: one demanded the stale description, and three only got a catalog with a quorum.

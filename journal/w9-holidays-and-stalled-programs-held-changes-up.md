@@ -19,3 +19,15 @@ And only a close with `ahead` left a record by which a new run can do without th
 
 A close ahead to a time that has passed, as in played history, gets no promise. That depot must stream its next fact with no catalog, so nothing shows that it has not, and it is waited for as any silent depot is.
 If some depot has closed for ever, there is no bound on what a stalled program could have given, and it must move again or be deleted.
+
+## Attempts to break it
+
+`HolidayPromiseTest` found three faults.
+
+- **An owner on an old disk forgot its promise,** and sent a later fact or close while it could not reach the catalog. Under a wall clock its log shows a close ahead. If its copy of the catalog has no promise about that one, it now sends nothing later until a quorum has confirmed the copy, or the close's time has come.
+  So a later fact waits for the quorum after a restart, even if no promise was made. Under a manual clock any close may be ahead of the time of day, and the same rule would stop such depots after each restart without a quorum. That needs a mark in the log, and is open.
+- **A tally node whose clock was slow** took a holiday that was over for one that went on, and accepted a change without the depot. It now waits for the time of some site, up to 5 s after its start.
+- **A fact that was held back stayed so after the reopening,** if there was no quorum and the log did not grow. The feeds now go on by the clock.
+
+A member of an earlier build that takes over during an upgrade does not know the promise either. Programs that name other depots were right through a holiday, beside programs that read the same rows.
+The test that enshrined the 503 was rightly replaced, and its successor still demands the wait where no promise stands. `ChangesAfterRestartTest` now pins the stalled program beside a depot that has left. A bound there would have to come from each rule's waits, and we have not built that.

@@ -3,6 +3,7 @@ package dev.tallymark.client;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +28,11 @@ public final class Calls {
 
   public JsonNode get(String path) throws IOException, InterruptedException {
     return call("GET", path, "");
+  }
+
+  /** For what the caller can do without. It asks each node once at most. */
+  public Optional<JsonNode> getIfServed(String path) throws Refused, InterruptedException {
+    return nodes.getIfServed(path);
   }
 
   /** Posts the first of these lines: all of them, unless the line to the node is too slow. */

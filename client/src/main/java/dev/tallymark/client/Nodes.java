@@ -72,6 +72,24 @@ final class Nodes {
     return insist(node -> once(node, method, path, body));
   }
 
+  /** Asks each node once at most, and gives nothing if none has a definite reply. */
+  Optional<JsonNode> getIfServed(String path) throws Refused, InterruptedException {
+    int first = lastGood;
+    for (int tries = 0; tries < urls.size(); tries++) {
+      int index = (first + tries) % urls.size();
+      try {
+        JsonNode reply = once(urls.get(index), "GET", path, "");
+        lastGood = index;
+        return Optional.of(reply);
+      } catch (Refused e) {
+        throw e;
+      } catch (IOException _) {
+        // The next node may serve it.
+      }
+    }
+    return Optional.empty();
+  }
+
   JsonNode once(URI node, String method, String path, String body)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = request(node, path).method(method, publisher(body));

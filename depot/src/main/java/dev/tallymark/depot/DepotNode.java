@@ -317,7 +317,7 @@ public final class DepotNode implements Depot {
       owner =
           lead == null
               ? null
-              : new Owner(host, genesis, catalog, listed(), log, lead, feeds::readers);
+              : new Owner(host, genesis, catalog, listed(), log, lead, feeds::readers, committed::changed);
       if (owner != null) {
         owner.start(listed().joinedAt().orElse(Time.NEVER));
       }

@@ -62,7 +62,8 @@ final class Owner {
       Site site,
       Log log,
       Lead lead,
-      Function<Lane, Readers> readers) {
+      Function<Lane, Readers> readers,
+      Runnable releaseFeeds) {
     this.host = host;
     this.genesis = genesis;
     this.log = log;
@@ -79,7 +80,7 @@ final class Owner {
             () -> clockSetting(log, genesis).allowanceMillis(),
             lateness,
             new TrafficSampler(genesis, log, streams));
-    pause = new PausePromise(site.depot(), catalog, host.disk(), log, lead);
+    pause = new PausePromise(site.depot(), catalog, host.disk(), log, lead, releaseFeeds);
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
@@ -103,6 +104,9 @@ final class Owner {
     }
     closeAll(joinedAt);
     followClockSetting(log.prefix(log.length()).horizon());
+    if (closer != null) {
+      pause.lookForForgottenPromise();
+    }
     reporter.report();
     lead.whenCommitted(clockReporter::report);
     lead.whenCommitted(this::reportEnds);

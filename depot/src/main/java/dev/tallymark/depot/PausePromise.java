@@ -11,7 +11,9 @@ import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.SitePause.Stage;
 import dev.tallymark.node.fleet.SiteStatus;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Optional;
 
 /** Makes, keeps and ends the depot's {@link SitePause}, for as long as one session leads. */
@@ -23,23 +25,92 @@ final class PausePromise {
   private final Disk disk;
   private final Log log;
   private final Lead lead;
+  private final Runnable releaseFeeds;
   private boolean reporting;
+  private boolean holding;
 
-  PausePromise(String depot, Catalog catalog, Disk disk, Log log, Lead lead) {
+  /**
+   * The end of a close ahead that the log had when this session began, and that this node's copy of
+   * the catalog knew no promise about. That copy may be from an old disk.
+   */
+  private long doubtfulUntil = Time.NEVER;
+
+  PausePromise(
+      String depot, Catalog catalog, Disk disk, Log log, Lead lead, Runnable releaseFeeds) {
     this.depot = depot;
     this.catalog = catalog;
     this.disk = disk;
     this.log = log;
     this.lead = lead;
+    this.releaseFeeds = releaseFeeds;
+  }
+
+  /** Under a wall clock only a close ahead is in the future, so the log shows if there was one. */
+  void lookForForgottenPromise() {
+    long horizon = log.horizon(log.length());
+    long end = Math.min(horizon, leastClose(log.marks()));
+    boolean isKnown =
+        status().pauseStage().isPresent()
+            && status().closedAhead().filter(ahead -> ahead.horizon() >= horizon).isPresent();
+    if (lead.now() < end && !isKnown) {
+      doubtfulUntil = end;
+      confirmCatalog();
+    }
+  }
+
+  private void confirmCatalog() {
+    catalog.refresh(
+        fresh -> {
+          if (fresh || lead.now() >= doubtfulUntil) {
+            doubtfulUntil = Time.NEVER;
+          } else {
+            lead.later(RETRY_MILLIS, this::confirmCatalog);
+          }
+        });
   }
 
   /** Whether the twins must be sent nothing until the catalog has heard that the pause is over. */
   boolean holdsFeeds() {
+    boolean held = holding;
+    holding = wouldBreakPromise() || mayBreakForgottenPromise();
+    if (holding && !held) {
+      lead.later(RETRY_MILLIS, this::releaseWhenDue);
+    }
+    return holding;
+  }
+
+  /** The pause also ends with the time of day, when neither the log nor the catalog changes. */
+  private void releaseWhenDue() {
+    if (!holding) {
+      return;
+    }
+    if (holdsFeeds()) {
+      lead.later(RETRY_MILLIS, this::releaseWhenDue);
+    } else {
+      releaseFeeds.run();
+    }
+  }
+
+  private boolean wouldBreakPromise() {
     return status().pauseStage().filter(stage -> stage != Stage.OVER).isPresent()
         && status()
             .closedAhead()
             .filter(ahead -> hasGoneOn(ahead, log.committed()) && lead.now() < ahead.through())
             .isPresent();
+  }
+
+  /** A log that has no later fact or close than its first entry of the future breaks none. */
+  private boolean mayBreakForgottenPromise() {
+    if (lead.now() >= doubtfulUntil) {
+      return false;
+    }
+    long end = log.committed();
+    List<Mark> first = log.prefix(Math.min(log.firstFor(lead.now() + 1) + 1, end)).marks();
+    return log.newest(end) > leastClose(first) || !first.equals(log.prefix(end).marks());
+  }
+
+  private static long leastClose(List<Mark> marks) {
+    return marks.stream().mapToLong(Mark::through).min().orElse(Time.NEVER);
   }
 
   /** Whether the catalog has yet to hear something. */

@@ -134,6 +134,25 @@ class ChangesAfterRestartTest {
     assertThat(reviser.replace(stalled, hits("depart"))).isEqualTo(done(3 * HOUR, "hit"));
   }
 
+  /** K27. No bound is known on what follows from a close for ever. */
+  @Test
+  @KnownBug("can be replaced after a depot has left")
+  void aStalledProgramIsReplacedAlthoughADepotHasLeft() {
+    var blinded = ScriptedFleet.blinded(2, 2, 1);
+    Deployment stalled = blinded.deploy("hit", hits("arrive"));
+    blinded.close(Time.FOR_EVER, "d001");
+    var _ = blinded.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
+    blinded.scan("p", "d000", HOUR, "arrive");
+    blinded.close(2 * HOUR, "d000");
+    blinded.tally("t1").crash();
+    blinded.tally("t1").start();
+    blinded.world.run(30_000);
+
+    assertThat(new Reviser(blinded, "t0").replace(stalled, hits("depart"), 3 * HOUR))
+        .as("it can be replaced after a depot has left")
+        .isEqualTo(done(3 * HOUR, "hit"));
+  }
+
   @Test
   void aDepotThatHasRetiredIsNotWaitedFor() {
     goOnHoliday(Time.FOR_EVER);

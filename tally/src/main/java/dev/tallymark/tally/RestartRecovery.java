@@ -265,6 +265,7 @@ final class RestartRecovery {
     int streams = genesis.schema().streams().size();
     return site.status()
         .promisedPause()
+        .filter(_ -> answers.hasHeardTimeOfSites())
         .filter(log -> log.through() > answers.latestTimeOfDay() + CLOCK_MARGIN_MILLIS)
         .map(
             log ->

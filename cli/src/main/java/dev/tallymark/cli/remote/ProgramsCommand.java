@@ -185,6 +185,20 @@ public final class ProgramsCommand extends Family {
     return Lane.CRITICAL.word().equals(priority);
   }
 
+  /** Enough of a program for its {@link #state}. Without a quorum it is one node's view. */
+  static JsonNode asFarAsKnown(Calls tally, String name) throws IOException, InterruptedException {
+    if (tally.getIfServed(RemoteCommand.program(name)).orElse(null) instanceof JsonNode program) {
+      return program;
+    }
+    return tally
+        .get("/v1/fleet/programs")
+        .path("programs")
+        .valueStream()
+        .filter(one -> one.path("name").asString().equals(name))
+        .findFirst()
+        .orElseGet(Json::object);
+  }
+
   static String state(JsonNode program) {
     JsonNode backfill = program.at("/meters/backfill");
     if (program.has("suspended")) {

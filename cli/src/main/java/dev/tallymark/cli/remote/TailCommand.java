@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,10 @@ public final class TailCommand extends RemoteCommand {
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     Calls tally = fleet.asAnalyst();
-    JsonNode program = tally.get(program(name));
+    // A description needs a quorum, and answers do not. A page of them names the outputs too.
+    Optional<JsonNode> described = tally.getIfServed(program(name));
+    JsonNode program =
+        described.isPresent() ? described.get() : tally.get(program(name) + "/rows?limit=1");
     if (relation != null && !program.path("outputs").has(relation)) {
       throw Failure.usage(
           "The outputs of "
@@ -72,7 +76,11 @@ public final class TailCommand extends RemoteCommand {
               + ".");
     }
     noteUndefined(program);
-    findTimeColumns(program.path("source").asString());
+    if (described.isPresent()) {
+      findTimeColumns(program.path("source").asString());
+    } else {
+      program.path("outputs").forEachEntry(this::findTimeColumns);
+    }
     try (Subscription answers = fleet.subscriber().subscribe(name, 2, this::take)) {
       // Nothing more can be written after an error, which StandardOutput reports.
       while (!answers.await(through, LOOK) && printed < limit && !out().checkError()) {
@@ -89,8 +97,8 @@ public final class TailCommand extends RemoteCommand {
 
   private void noteUndefinedAtTheEnd(Calls tally) throws InterruptedException {
     try {
-      noteUndefined(tally.get(program(name)));
-    } catch (IOException _) {
+      tally.getIfServed(program(name)).ifPresent(this::noteUndefined);
+    } catch (Refused _) {
       // The answers have been printed, and this was only a remark on them.
     }
   }
@@ -131,7 +139,7 @@ public final class TailCommand extends RemoteCommand {
   private void explainSilence(Calls tally) throws InterruptedException, Refused {
     String why;
     try {
-      JsonNode program = tally.get(program(name));
+      JsonNode program = ProgramsCommand.asFarAsKnown(tally, name);
       noteUndefined(program);
       List<String> behind = WaitingCommand.depots(tally.get(program(name) + "/waiting"));
       why =
@@ -165,6 +173,13 @@ public final class TailCommand extends RemoteCommand {
                     .forEach(
                         column ->
                             timeColumns.add(declared.name().text() + "." + column.name().text())));
+  }
+
+  private void findTimeColumns(String output, JsonNode columns) {
+    columns
+        .valueStream()
+        .filter(column -> column.path("type").asString().equals("time"))
+        .forEach(column -> timeColumns.add(output + "." + column.path("name").asString()));
   }
 
   private String asText(Event.Answer answer) {

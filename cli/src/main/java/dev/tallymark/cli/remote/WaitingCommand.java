@@ -30,7 +30,7 @@ public final class WaitingCommand extends RemoteCommand {
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     Calls tally = fleet.asAnalyst();
     JsonNode reply = tally.get(program(name) + "/waiting");
-    String state = ProgramsCommand.state(tally.get(program(name)));
+    String state = ProgramsCommand.state(ProgramsCommand.asFarAsKnown(tally, name));
     if (!state.equals("running")) {
       note(name + " is " + state + ".");
     }

@@ -167,6 +167,11 @@ public final class Answers {
     return logOf(program).highWaterFrom(newest);
   }
 
+  /** Until then this node knows the time of day only from its own clock, which may be wrong. */
+  public boolean hasHeardTimeOfSites() {
+    return clerk.hasHeardTimeOfSites();
+  }
+
   /** The later of this node's time of day and that of the sites. */
   public long latestTimeOfDay() {
     return clerk.latestTimeOfDay();
