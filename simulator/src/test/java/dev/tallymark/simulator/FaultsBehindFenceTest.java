@@ -9,15 +9,14 @@ import dev.tallymark.node.fleet.Deployment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * A node may go on by itself behind a fence (N14). Whenever the fault comes, no change may then
  * take force below what that node has given (W9).
  */
 class FaultsBehindFenceTest {
-  enum Fault {
+  private enum Fault {
     OWNER_PAUSED,
     VOTER_LOSES_POWER,
     VOTER_ON_OLD_DISK,
@@ -26,9 +25,27 @@ class FaultsBehindFenceTest {
 
   private static final List<String> TALLIES = List.of("t0", "t1", "t2");
 
-  @ParameterizedTest
-  @EnumSource(Fault.class)
-  void whatANodeHasGivenStaysTrue(Fault fault) {
+  @Test
+  void theOwnerPauses() {
+    atEachMoment(Fault.OWNER_PAUSED);
+  }
+
+  @Test
+  void aVoterLosesPower() {
+    atEachMoment(Fault.VOTER_LOSES_POWER);
+  }
+
+  @Test
+  void aVoterGoesBackToAnOldDisk() {
+    atEachMoment(Fault.VOTER_ON_OLD_DISK);
+  }
+
+  @Test
+  void aVoterHearsNoMoreOfTheOwner() {
+    atEachMoment(Fault.OWNER_AND_VOTER_APART);
+  }
+
+  private static void atEachMoment(Fault fault) {
     int millis = 0;
     while (!run(fault, millis)) {
       millis += 2;

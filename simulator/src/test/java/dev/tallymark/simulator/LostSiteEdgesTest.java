@@ -41,6 +41,9 @@ class LostSiteEdgesTest {
 
     assertThat(admin.replace(program, hits("depart"), 10 * HOUR))
         .isEqualTo(Reviser.done(10 * HOUR, "hit"));
+    // A time so late would do even for a stalled program. This one is below the unsent fact.
+    assertThat(admin.replace(admin.now("hit"), hits("lost"), 2 * HOUR))
+        .isEqualTo(Reviser.done(2 * HOUR, "hit"));
   }
 
   @Test
