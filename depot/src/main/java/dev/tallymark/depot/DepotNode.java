@@ -317,7 +317,8 @@ public final class DepotNode implements Depot {
       owner =
           lead == null
               ? null
-              : new Owner(host, genesis, catalog, listed(), log, lead, feeds::readers, committed::changed);
+              : new Owner(
+                  host, genesis, catalog, listed(), log, lead, feeds::readers, committed::changed);
       if (owner != null) {
         owner.start(listed().joinedAt().orElse(Time.NEVER));
       }

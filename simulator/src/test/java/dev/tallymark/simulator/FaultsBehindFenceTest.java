@@ -62,8 +62,7 @@ class FaultsBehindFenceTest {
     fleet.settle();
     var old = fleet.tally("t0").disk().copy();
     var sent = new ArrayList<Envelope>();
-    var _ =
-        fleet.world.network().lose(one -> one.topic() == Topic.VERSIONS && !sent.add(one));
+    var _ = fleet.world.network().lose(one -> one.topic() == Topic.VERSIONS && !sent.add(one));
     admin.begin(program, hits("depart"), OptionalLong.empty());
     fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 5_000);
     fleet.world.run(millis);
