@@ -3,12 +3,12 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.seal.flow.Forward;
-import dev.tallymark.node.link.Route;
-import dev.tallymark.seal.In;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LinkText;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -81,7 +81,9 @@ class PrivateWireTest {
     String described = LinkText.describe(topic, body);
     return LinkText.isSeal(topic, body)
         ? body.length + " " + described.replaceAll("digest=-?\\d+", "digest")
-        : described + " " + HexFormat.of().formatHex(body, 0, body.length - digestBytes(topic, body));
+        : described
+            + " "
+            + HexFormat.of().formatHex(body, 0, body.length - digestBytes(topic, body));
   }
 
   private static int digestBytes(Topic topic, byte[] body) {
@@ -90,6 +92,8 @@ class PrivateWireTest {
     }
     var in = new In(body);
     Route.read(in);
-    return Forward.read(in) instanceof Forward.Data data && data.logEnd().length > 0 ? Long.BYTES : 0;
+    return Forward.read(in) instanceof Forward.Data data && data.logEnd().length > 0
+        ? Long.BYTES
+        : 0;
   }
 }
