@@ -13,7 +13,7 @@ Calls go by `readiness`, as before, so such a node still serves what it has. The
 The last node of three cannot tell dead twins from a cut, and gives 503. Twins that live on in a minority can give answers that the others lack, while those give 200 with a `warning`.
 
 ## Attempts to break it
-At first every tally node gave 503 while both twins of a shard were down, although it served pages and the catalog. `status` then asked none of them, and the commands that move shards gave none a twin.
+At first every tally node gave 503 while both twins of a shard were down, although it served pages and the catalog. By reading, `status` then asked none of them, and the commands that move shards gave none a twin.
 Now a node whose silence most nodes share stays well, and warns (`CutOffHealthTest` and its mutant). `status` asks an isolated node if no other serves (`StatusTest`).
 A minority that is cut off from the twins alone still gives 503. A fleet whose only program is suspended, or critical and complete, stays well.
 
