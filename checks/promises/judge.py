@@ -196,7 +196,7 @@ class Judge:
                 where = (program.name, connections[-1]["subscriber"], "at", connections[-1]["node"])
                 reached = self.expect(progress >= self.end, "B8 H2", "progress did not reach the last close", *where, progress, "<", self.end)
                 if reached and connections[0]["role"] == "last":
-                    self.nothing_withdrawn(program, delivered, have, expired, where)
+                    self.nothing_withdrawn(program, delivered, have, progress, expired, where)
         for pages in self.of["pages"]:
             if pages["program"] == program.name:
                 self.pages(program, pages)
@@ -211,14 +211,16 @@ class Judge:
         """Only a write-off can release the fleet from an answer."""
         return True
 
-    def nothing_withdrawn(self, program, delivered, have, expired, where):
+    def nothing_withdrawn(self, program, delivered, have, progress, expired, where):
         gone, optional = [], []
         for row in delivered.keys() - have:
             version = program.versions.get(delivered[row].get("version"))
             if version:
                 stamps = [found.stamp for found in self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, ())]
                 first = min((time_or(stamp, version.after + 1) for stamp in stamps), default=inf)
-                if expired < first <= self.end:
+                # A row that falls between two versions is final at the earlier one's time. Under a wall clock, this reader may have left before that.
+                handed = program.timeline.handed_to(row, version.after, version.through) if first <= version.after and self.history.wall else ()
+                if expired < first <= self.end and not (handed and progress < min(found.stamp for found in handed)):
                     (optional if first <= version.after else gone).append((row, "version", delivered[row]["version"], self.at(delivered[row])))
         self.expect(not gone, "B3 B4 A5", "an answer that was delivered is not at a node in the end" + self.aftermath(program), *where, len(gone), gone[:3])
         self.expect(not optional, "B2 A5", "an answer that also follows from facts before its version's start was delivered, and is not at a node in the end", *where, optional[:3])

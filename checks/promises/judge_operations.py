@@ -198,6 +198,9 @@ class WholeJudge(Judge):
             if call["status"] == 200:
                 holder = holders.setdefault((call["holder"].split("#")[0], call["reply"]["origin"]), call["holder"])
                 self.expect(holder == call["holder"], "A15", "two programs of one name have the same origin", self.at(call), holder, call["holder"])
+        for stream in self.of["stream's origin"]:
+            holder = holders.setdefault((stream["holder"].split("#")[0], stream["origin"]), stream["holder"])
+            self.expect(holder == stream["holder"], "P2 P3", "a node served the answers of another program of that name", self.at(stream), stream["node"], holder, "for", stream["holder"])
 
     def connectors(self):
         for sunk in self.of["sunk"]:
@@ -220,6 +223,8 @@ class WholeJudge(Judge):
             self.expect(verified["exit"] == (1 if verified["miscount"] else 0), "A14 C5", "verify judged a seal wrongly", verified["miscount"], "exit", verified["exit"])
         for stopped in self.of["history stopped"]:
             self.expect(stopped["exit"] in (0, 3, -9), "C5", "a load of history could not be run again", self.at(stopped), stopped["exit"])
+        for again in self.of["history again"]:  # the audits and the marks show whether it stored anything twice
+            self.expect(again["exit"] == 0, "C5", "a finished load of history could not be run again", self.at(again), again["exit"])
         for ingested in self.of["ingested"]:
             self.expect(ingested["exit"] == 0, "C5", "ingest failed on a good file", self.at(ingested), ingested["exit"])
 

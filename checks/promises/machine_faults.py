@@ -37,9 +37,8 @@ class MachineFaults(Faults):
             self.flip_a_bit(node)
             yield
         self.fleet.start(node)
-        until(lambda: self.fleet.call(node, "GET", "/v1/health", timeout=3).json.get("checked"), PATIENCE_SECONDS, 0.5)
-        self.run.record.note("damaged store", node=node, found=b"damaged" in log.read_bytes()[logged:],
-                             kept=[len(list(store.rglob("*"))) for store in set(data.glob("damaged-*")) - kept])
+        self.once_healed.append(lambda: self.run.record.note("damaged store", node=node, found=b"damaged" in log.read_bytes()[logged:],
+                                                             kept=[len(list(store.rglob("*"))) for store in set(data.glob("damaged-*")) - kept]))
 
     def flip_a_bit(self, node):
         flip_a_bit(self.rng, self.fleet.nodes[node]["data"])

@@ -35,6 +35,12 @@ class MovesAndLimits(SiteFaults):
             self.first_catalog = self.back_up_catalog()
         super().work()
 
+    def recover_from_a_kill(self, node, whole):
+        """It notes no healing, since the judge would take the rest of the episode for calm."""
+        self.overlap(self.kill(node))
+        if not until(lambda: not self.fleet.unwell(whole), HEALING_SECONDS, 0.3):
+            self.run.record.note("stuck", what=f"the fleet did not recover from a kill of {node}")
+
     # Other machines
 
     def move(self, node):
@@ -100,7 +106,7 @@ class MovesAndLimits(SiteFaults):
     # History
 
     def load_history(self):
-        """The command is killed in each of its stages, and a member each time, and is then run to its end. The live scanners have begun."""
+        """The command is killed in each of its stages, and a member each time, and is then run to its end, and once more. The live scanners have begun."""
         run, rng, archive, facts = self.run, self.rng, self.fleet.root / "old" / "archive", {}
         for ago in (400 * DAY_MS, 3 * DAY_MS, DAY_MS + 15000, DAY_MS // 2):
             for journeys in traffic.journeys(rng, run.depots[:-1], run.begin - ago, run.begin - ago + 30000, 20, 0).values():
@@ -128,19 +134,18 @@ class MovesAndLimits(SiteFaults):
             run.record.note("history stopped", stage=stage, exit=(code := load.wait()))
             if code == 0:
                 break
-            self.overlap(self.kill(rng.choice([node for node in self.fleet.nodes if node not in self.fleet.tallies])))
-            until(lambda: not self.fleet.unwell(False), HEALING_SECONDS, 0.3)
+            self.recover_from_a_kill(rng.choice([node for node in self.fleet.nodes if node not in self.fleet.tallies]), whole=False)
         else:
             code = self.fleet.client(*words).wait()
         for stream, rows in facts.items():
             for depot in run.depots[:-1]:
                 run.record.note("ingested", sent=sent, depot=depot, stream=stream, facts=[fact for fact in rows if fact.depot == depot], exit=code, history=True)
+        run.record.note("history again", exit=self.fleet.client(*words).wait())
 
     # Limits
 
     def restart_a_tally_node(self):
-        self.overlap(self.kill(self.rng.choice(self.fleet.tallies)))
-        until(lambda: not self.fleet.unwell(True), HEALING_SECONDS, 0.3)
+        self.recover_from_a_kill(self.rng.choice(self.fleet.tallies), whole=True)
 
     def past_the_limits(self):
         run, tallies = self.run, self.fleet.tallies
