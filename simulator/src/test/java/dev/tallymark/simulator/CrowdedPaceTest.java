@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While room is short, depots wait for the slowest. That one must never be made to wait. */
 class CrowdedPaceTest {
@@ -153,6 +154,53 @@ class CrowdedPaceTest {
     fleet.world.run(120_000);
     assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
     assertThat(fleet.progressOf("t0", missing)).isEqualTo(110 * DAY);
+  }
+
+  /** It is beyond its quota, by the part that a program which waits for a depot may have. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsDuringThatWaitSuspendNothing(boolean arranged) {
+    fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 60 * MIB);
+    fleet.tally("t0").disk().setScratchCapacity(0);
+    Deployment missing = fleet.deploy("missing", arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing());
+    fleet.close(1, "d000", "d001");
+    for (int day = 1; day <= 160; day++) {
+      scanMany(day * DAY, "delivered");
+      fleet.close(day * DAY, "d000");
+      fleet.world.run(100);
+    }
+    for (int restart = 0; restart < 2; restart++) {
+      fleet.world.run(30_000);
+      fleet.tally("t0").crash();
+      fleet.tally("t0").start();
+      fleet.world.run(70_000);
+      assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    }
+
+    fleet.close(160 * DAY, "d001");
+    fleet.world.run(120_000);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(160 * DAY);
+  }
+
+  @Test
+  void aMinuteAfterARestartTheQuotaHoldsAgain() {
+    fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 60 * MIB);
+    fleet.tally("t0").disk().setScratchCapacity(0);
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
+    fleet.close(1, "d000", "d001");
+    fleet.world.run(30_000);
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.world.run(70_000);
+    for (int batch = 2; batch <= 91; batch++) {
+      scanMany(batch, "delivered");
+      fleet.close(batch, "d000", "d001");
+      fleet.world.run(100);
+    }
+    fleet.settle();
+
+    assertThat(fleet.tally("t0").node().suspended(missing)).isPresent();
   }
 
   private void assertItWaitsForRoom(String source) {

@@ -108,6 +108,8 @@ final class Evaluation implements InputOwner {
     }
     if (restoring) {
       leash.restored(ownBytes());
+      // It may have been saved beyond its quota, while it waited for a depot.
+      leash.setDelayed(true);
       leash.waitsWith(pendingCandidates());
     }
   }

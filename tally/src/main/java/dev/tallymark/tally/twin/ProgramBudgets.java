@@ -54,6 +54,9 @@ final class ProgramBudgets {
   /** Those for which some depot is stopped, because there is no room at all. */
   private final Set<Long> withoutRoom = new TreeSet<>();
 
+  /** Until this time the programs that were restored count as delayed, as they may have been. */
+  private long restoredAreDelayedUntil;
+
   private Pace pace = Pace.FREE;
 
   ProgramBudgets(
@@ -63,6 +66,7 @@ final class ProgramBudgets {
     this.kennel = kennel;
     this.disk = disk;
     this.clock = clock;
+    restoredAreDelayedUntil = clock.steadyMillis() + FORGETTING_MILLIS;
   }
 
   /**
@@ -122,6 +126,16 @@ final class ProgramBudgets {
         delayedAt.remove(program);
         evaluations.get(program).ifPresent(one -> one.leash().setDelayed(false));
       }
+    }
+  }
+
+  /** To be called now and then. */
+  void endDelaysOfRestored() {
+    if (clock.steadyMillis() > restoredAreDelayedUntil && !kennel.isOverrun()) {
+      restoredAreDelayedUntil = Long.MAX_VALUE;
+      evaluations.all().stream()
+          .filter(one -> !delayedAt.containsKey(one.program().id()))
+          .forEach(one -> one.leash().setDelayed(false));
     }
   }
 

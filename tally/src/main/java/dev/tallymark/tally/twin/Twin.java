@@ -561,6 +561,7 @@ public final class Twin {
     }
     saveClosesAhead();
     savings.trim(evaluations.version());
+    budgets.endDelaysOfRestored();
     diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
     if (!checkpoints.isUnderWay()) {
       diskRoom.lookAtState();
