@@ -257,7 +257,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
-- [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md): open.
+- [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md)
 - [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
 - [W7: a constant relation that recursed through a negation was derived late](w7-a-constant-cycle-was-derived-late.md): needs asked it for their depots while it was empty.
@@ -283,8 +283,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K34: depots ran a forged plan](k34-depots-ran-a-forged-plan.md): each now checks it by its own schema.
 - [K35: `waiting` named no depot while disclosure was stuck](k35-waiting-named-nobody-for-a-disclosure.md)
 - [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
+- [A finished `ingest --history` could not be run again](a-finished-history-could-not-be-run-again.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
+- [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,16 +58,27 @@ final class BackfillFlows {
     public long rank() {
       return 0;
     }
+
+    @Override
+    public byte[] logEnd() {
+      return logEnd.get();
+    }
   }
 
   private final Host host;
   private final Lane lane;
   private final BiFunction<TwinName, Order, Optional<BackfillReader>> open;
+  private final Supplier<byte[]> logEnd;
   private final Alarm expiry;
   private final LinkedHashMap<Name, Flow> flows = new LinkedHashMap<>();
 
   /** {@code open} judges a twin's order, and is empty if that cannot be served. */
-  BackfillFlows(Host host, Lane lane, BiFunction<TwinName, Order, Optional<BackfillReader>> open) {
+  BackfillFlows(
+      Host host,
+      Lane lane,
+      BiFunction<TwinName, Order, Optional<BackfillReader>> open,
+      Supplier<byte[]> logEnd) {
+    this.logEnd = logEnd;
     this.host = host;
     this.lane = lane;
     this.open = open;

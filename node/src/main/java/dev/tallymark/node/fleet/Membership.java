@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -72,15 +73,18 @@ public record Membership(
   }
 
   Membership narrowing(VersionGap narrower) {
-    List<VersionGap> next =
-        gaps.stream()
-            .map(
-                gap ->
-                    gap.reign() == narrower.reign() && gap.contains(narrower.after())
-                        ? narrower
-                        : gap)
-            .toList();
-    return new Membership(removed, certifiedSince, next, addedIn);
+    return withEachGap(
+        gap -> gap.reign() == narrower.reign() && gap.contains(narrower.after()) ? narrower : gap);
+  }
+
+  Membership withEachGap(UnaryOperator<VersionGap> change) {
+    List<VersionGap> next = gaps.stream().map(change).toList();
+    return next.equals(gaps) ? this : new Membership(removed, certifiedSince, next, addedIn);
+  }
+
+  /** Whether it may have had this gap, and dropped it for newer ones. */
+  boolean mayHaveDropped(VersionGap gap) {
+    return gaps.size() == GAPS_KEPT && gap.resumedAt() <= gaps.getFirst().after();
   }
 
   public void write(Out out) {
