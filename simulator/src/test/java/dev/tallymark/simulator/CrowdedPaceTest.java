@@ -193,14 +193,17 @@ class CrowdedPaceTest {
     fleet.tally("t0").crash();
     fleet.tally("t0").start();
     fleet.world.run(70_000);
-    for (int batch = 2; batch <= 91; batch++) {
-      scanMany(batch, "delivered");
+    for (int batch = 2; batch <= 110; batch++) {
+      scanMany(batch, "arrive");
       fleet.close(batch, "d000", "d001");
       fleet.world.run(100);
     }
     fleet.settle();
 
-    assertThat(fleet.tally("t0").node().suspended(missing)).isPresent();
+    assertThat(fleet.tally("t0").node().suspended(missing))
+        .get()
+        .asString()
+        .containsPattern("this one kept 2[345] MiB");
   }
 
   private void assertItWaitsForRoom(String source) {
