@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** While room is short, depots wait for the slowest. That one must never be made to wait. */
 class CrowdedPaceTest {
@@ -157,12 +156,20 @@ class CrowdedPaceTest {
   }
 
   /** It is beyond its quota, by the part that a program which waits for a depot may have. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartsDuringThatWaitSuspendNothing(boolean arranged) {
+  @Test
+  void restartsDuringThatWaitSuspendNothing() {
+    assertItOutlastsRestarts(ScriptedFleet.unarrangedMissing());
+  }
+
+  @Test
+  void norDoTheySuspendTheReaderOfAnArrangement() {
+    assertItOutlastsRestarts(ScriptedFleet.example("missing"));
+  }
+
+  private void assertItOutlastsRestarts(String source) {
     fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 60 * MIB);
     fleet.tally("t0").disk().setScratchCapacity(0);
-    Deployment missing = fleet.deploy("missing", arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing());
+    Deployment missing = fleet.deploy("missing", source);
     fleet.close(1, "d000", "d001");
     for (int day = 1; day <= 160; day++) {
       scanMany(day * DAY, "delivered");
