@@ -100,7 +100,7 @@ The slow subscription to a short-lived program hid a bug of the product. On 1889
 | 1889762b, with the fixes of the next few minutes | 701 | `small-limits` | passed, with 171,120 answers |
 | 1889762b | 702 | `versions` | **failed:** once, a node that was cut off served the earlier holder of a name |
 | 1889762b | 702 | `limits`, `history` | no finding then. Today's judge fails `history`, rightly: that build refused the finished load |
-| d8b8601f | 703 | `history`, `upgrade` from 08e68a77, `restores`, `write-off`, `retention` | no finding |
+| d8b8601f | 703 | `history`, `upgrade` from 08e68a77, `restores`, `write-off`, `retention`, `disks`, `secure`, `moves`, `clocks`, `dates` | no finding |
 | d8b8601f | 703 | `wall` | **failed,** on a fault of the check, which follows |
 
 In `wall`, a window was shortened 3 s before the end. Three rows fell between the two versions, and became final 1 to 2,000 ms after the `progress` at which the last reader of t0 left. The wall clock went on, later readers got them, and the judge missed them at t0.
