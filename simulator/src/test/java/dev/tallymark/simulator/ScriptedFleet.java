@@ -68,6 +68,7 @@ final class ScriptedFleet {
 
   final World world;
   final FakeCatalog catalog;
+  final BusyThreads busyThreads = new BusyThreads();
   private final boolean realCatalog;
   private final Map<String, Catalog> catalogs = new TreeMap<>();
   private final Genesis genesis;
@@ -340,7 +341,7 @@ final class ScriptedFleet {
   private TallyNode bootTally(Host host) {
     networks.put(host.name(), host.network());
     return new TallyNode(
-        host, genesis.atRevision(0), catalogAt(host), tallyHeapBytes.applyAsLong(host.name()));
+        busyThreads.in(host), genesis.atRevision(0), catalogAt(host), tallyHeapBytes.applyAsLong(host.name()));
   }
 
   private void call(

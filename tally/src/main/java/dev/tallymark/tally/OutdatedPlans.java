@@ -24,9 +24,9 @@ final class OutdatedPlans {
   private static final long LOOK_MILLIS = 1_000;
 
   /** A run keeps this when it is resumed or moved with the same plan. */
-  private record Planning(long origin, int version, Optional<StoredPlan> plan) {
+  private record Planning(long origin, int version, long start, Optional<StoredPlan> plan) {
     static Planning of(Deployment run) {
-      return new Planning(run.origin(), run.tenure().version(), run.options().plan());
+      return new Planning(run.origin(), run.tenure().version(), run.startPoint().start(), run.options().plan());
     }
   }
 

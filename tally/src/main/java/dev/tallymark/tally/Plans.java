@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import java.util.ArrayList;
@@ -103,19 +104,24 @@ final class Plans {
         0,
         () -> {
           compile(fleet, _ -> {});
-          findOutdated(fleet.restartable().toList(), outdated);
+          node.after(0, () -> findOutdated(fleet.restartable().toList(), outdated));
         });
   }
 
-  /** A few at a time, so that the plans of new programs do not wait for them all. */
+  /** On a thread of its own, since one run can take many seconds and new plans must not wait. */
   private void findOutdated(List<Deployment> runs, Consumer<Deployment> outdated) {
-    for (Deployment run : runs.subList(0, Math.min(runs.size(), MANY))) {
-      if (!QuestionName.isQuestion(run.name()) && CompiledProgram.isOutdated(run, genesis)) {
-        node.after(0, () -> outdated.accept(run));
-      }
+    if (runs.isEmpty()) {
+      return;
     }
-    if (runs.size() > MANY) {
-      compiler.after(0, () -> findOutdated(runs.subList(MANY, runs.size()), outdated));
+    Clock thread = host.threads().start("old-plans", Lane.BACKGROUND).clock();
+    for (Deployment run : runs) {
+      thread.after(
+          0,
+          () -> {
+            if (!QuestionName.isQuestion(run.name()) && CompiledProgram.isOutdated(run, genesis)) {
+              node.after(0, () -> outdated.accept(run));
+            }
+          });
     }
   }
 

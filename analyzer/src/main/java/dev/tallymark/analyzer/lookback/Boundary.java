@@ -70,7 +70,8 @@ public final class Boundary {
       if (isDerivedBy(next, output)
           && old.program().outputs().contains(output)
           && isDerivedBy(old, output)
-          && !nextStamps.isNeverEarlier(output, oldStamps)) {
+          && !nextStamps.isNeverEarlier(output, oldStamps)
+          && !new NarrowerRules(old, next).holdFor(output)) {
         ImpliedBounds early = earlyRow(output);
         long last = latest(oldStamps.settling(rowOf(output)), early);
         if (last == Time.FOR_EVER) {

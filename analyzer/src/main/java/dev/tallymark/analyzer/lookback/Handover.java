@@ -92,16 +92,20 @@ public final class Handover {
                 old, others, Time.NEVER, boundary.lastCandidate(), prefix + OPEN, relations)
                 .stream())
         .forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
-    giveWhatBothDerive(dated, Time.NEVER, until, prefix + DATED);
-    giveWhatBothDerive(others, boundary.firstOfNext(), until, prefix);
+    giveWhatBothDerive(dated, Time.NEVER, predecessor, prefix + DATED);
+    giveWhatBothDerive(others, boundary.firstOfNext(), predecessor, prefix);
   }
 
   /**
-   * Joins the old rules' rows with those that this version derives from facts between two times.
+   * Joins the old rules' rows with those that this version derives from the facts between a time
+   * and the old version's end.
    */
-  private void giveWhatBothDerive(List<String> outputs, long first, long until, String prefix) {
+  private void giveWhatBothDerive(
+      List<String> outputs, long first, Predecessor old, String prefix) {
+    long until = old.until();
+    long begins = Math.min(old.takenOverAt(), startPoint.start());
     for (Rule rule : CandidateRules.of(own, outputs, first, until, prefix + EARLY, relations)) {
-      rules.add(ScopedProgram.renamed(finalByTheStart(rule), ownNames));
+      rules.add(ScopedProgram.renamed(finalBy(begins, rule), ownNames));
     }
     outputs.forEach(
         output ->
@@ -176,14 +180,14 @@ public final class Handover {
   }
 
   /** The version gives the other rows by itself, and sooner. */
-  private Rule finalByTheStart(Rule rule) {
+  private Rule finalBy(long begins, Rule rule) {
     var body = new ArrayList<>(rule.body());
     for (Analysis.Verdict verdict : own.points()) {
       if (verdict instanceof Analysis.Waits waits && rule.body().contains(waits.point())) {
         waits
             .need()
             .forEach(
-                wait -> body.add(tests.noLater(wait, waits.point().outer(), startPoint.start())));
+                wait -> body.add(tests.noLater(wait, waits.point().outer(), begins)));
       }
     }
     return new Rule(rule.head(), List.copyOf(body), rule.span());

@@ -11,20 +11,36 @@ import java.util.SortedMap;
  * @param source is empty if the run has the same source, under the same revision of the schema
  * @param tables as in {@link RunScope}
  * @param settledBy as {@link Boundary#settledBy} gives it, or {@link Time#FOR_EVER}
+ * @param takenOverAt the time after which the later version has given its own rows, if that is
+ *     before the start of this run of it, or else {@link Time#FOR_EVER}
  */
 public record Predecessor(
     String source,
     int schemaRevision,
     SortedMap<String, String> tables,
     long until,
-    long settledBy) {
+    long settledBy,
+    long takenOverAt) {
+  public Predecessor(
+      String source,
+      int schemaRevision,
+      SortedMap<String, String> tables,
+      long until,
+      long settledBy) {
+    this(source, schemaRevision, tables, until, settledBy, Time.FOR_EVER);
+  }
+
   public Predecessor(
       String source, int schemaRevision, SortedMap<String, String> tables, long until) {
     this(source, schemaRevision, tables, until, Time.FOR_EVER);
   }
 
   public Predecessor settledBy(long time) {
-    return new Predecessor(source, schemaRevision, tables, until, time);
+    return new Predecessor(source, schemaRevision, tables, until, time, takenOverAt);
+  }
+
+  Predecessor takenOverAt(long time) {
+    return new Predecessor(source, schemaRevision, tables, until, settledBy, time);
   }
 
   void write(Out out) {

@@ -20,6 +20,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int HAS_SCOPE = 2;
   private static final int HAS_PREDECESSORS = 4;
   private static final int HAS_SETTLING_TIMES = 8;
+  private static final int HAS_TAKEOVER_TIMES = 16;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -35,6 +36,15 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   /** All answers, on the facts from that time on. */
   public static StartPoint hidingBefore(long since) {
     return new StartPoint(Time.NEVER, OptionalLong.of(since));
+  }
+
+  /** For a run of a version whose answers begin at this time, which may be before the run's. */
+  public StartPoint ofVersionFrom(long first) {
+    long time = first < start ? first : Time.FOR_EVER;
+    return new StartPoint(
+        start,
+        since,
+        scope.after(scope.predecessors().stream().map(one -> one.takenOverAt(time)).toList()));
   }
 
   /** The least clock of a fact in the program's model. */
@@ -56,12 +66,15 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
     boolean takesOver = !scope.predecessors().isEmpty();
     boolean settle = scope.predecessors().stream().anyMatch(it -> it.settledBy() != Time.FOR_EVER);
+    boolean goesOn =
+        scope.predecessors().stream().anyMatch(it -> it.takenOverAt() != Time.FOR_EVER);
     out.signed(start)
         .octet(
             (since.isPresent() ? HAS_SINCE : 0)
                 | (scoped ? HAS_SCOPE : 0)
                 | (takesOver ? HAS_PREDECESSORS : 0)
-                | (settle ? HAS_SETTLING_TIMES : 0));
+                | (settle ? HAS_SETTLING_TIMES : 0)
+                | (goesOn ? HAS_TAKEOVER_TIMES : 0));
     since.ifPresent(out::signed);
     if (scoped) {
       scope.write(out);
@@ -71,6 +84,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     }
     if (settle) {
       scope.predecessors().forEach(one -> out.signed(one.settledBy()));
+    }
+    if (goesOn) {
+      scope.predecessors().forEach(one -> out.signed(one.takenOverAt()));
     }
   }
 
@@ -86,6 +102,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     }
     if ((parts & HAS_SETTLING_TIMES) != 0) {
       predecessors.replaceAll(one -> one.settledBy(in.signed()));
+    }
+    if ((parts & HAS_TAKEOVER_TIMES) != 0) {
+      predecessors.replaceAll(one -> one.takenOverAt(in.signed()));
     }
     return new StartPoint(start, since, scope.after(List.copyOf(predecessors)));
   }

@@ -71,10 +71,12 @@ public record Deployment(
   public StartPoint startAfter(long progress) {
     StartPoint asked = requestedStart();
     long covered = Math.min(Math.min(progress, tenure().until()), LookBack.LAST_CLOCK);
+    long first = Math.max(asked.start(), tenure().from());
     return new StartPoint(
-        Math.max(Math.max(asked.start(), tenure().from()), covered),
-        asked.since(),
-        startPoint().scope().endingAt(tenure().until()));
+            Math.max(first, covered),
+            asked.since(),
+            startPoint().scope().endingAt(tenure().until()))
+        .ofVersionFrom(first);
   }
 
   public Tenure tenure() {

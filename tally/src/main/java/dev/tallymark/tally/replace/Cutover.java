@@ -63,7 +63,8 @@ final class Cutover {
       LogPoll poll,
       Witnesses witnesses,
       Consumer<Consumer<DepotLogs>> depots,
-      Workers workers) {}
+      Workers workers,
+      ReservedWorkers reservedWorkers) {}
 
   private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
 
@@ -91,6 +92,7 @@ final class Cutover {
   private final RunPlanner planner;
   private final Alarm keeping;
   private OptionalLong token = OptionalLong.empty();
+  private Optional<Workers> reserved = Optional.empty();
   private Fleet fleet;
   private List<Deployment> programs = List.of();
   private List<Long> unaffected = List.of();
@@ -245,13 +247,23 @@ final class Cutover {
       long at = revision.at().getAsLong();
       plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));
     } else {
-      fence(
-          Time.NEVER,
-          (fence, replies) -> {
-            long at = chosenTime(replies);
-            plan(replies, at, schedules -> commit(fence, at, schedules));
-          });
+      context.reservedWorkers.reserve(this::planBehindFence);
     }
+  }
+
+  private void planBehindFence(Workers workers) {
+    reserved = Optional.of(workers);
+    fence(
+        Time.NEVER,
+        (fence, replies) -> {
+          long at = chosenTime(replies);
+          plan(replies, at, schedules -> commit(fence, at, schedules));
+        });
+  }
+
+  private void releaseWorkers() {
+    reserved.ifPresent(context.reservedWorkers::release);
+    reserved = Optional.empty();
   }
 
   private long chosenTime(LogPoll.Replies replies) {
@@ -351,10 +363,12 @@ final class Cutover {
     }
     Fleet basis = fleet;
     List<Site> off = silentAhead;
-    context.workers.map(
+    Workers workers = reserved.orElse(context.workers);
+    workers.map(
         subjects,
         subject -> withDepots(subject, revision.plan(subject, at, basis, planner), off),
         verdicts -> {
+          releaseWorkers();
           warnings.clear();
           var failures = new TreeMap<String, String>();
           var awaited = new TreeSet<String>();
@@ -563,6 +577,7 @@ final class Cutover {
   }
 
   private void lift(Consumer<Boolean> then) {
+    releaseWorkers();
     if (token.isEmpty()) {
       then.accept(true);
       return;

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -103,12 +104,31 @@ public record NewSource(
     }
     StartPoint asked = program.requestedStart();
     var widened = new StartPoint(Math.min(asked.start(), time), asked.since());
-    return planner.plan(
-        program.with(program.options().withRequested(widened)),
-        new Timeline(program.history()).with(next, reads, fleet.revisions()),
-        subject.healthy(),
-        Math.min(subject.covered(), time),
-        fleet);
+    RunPlanner.Verdict verdict =
+        planner.plan(
+            program.with(program.options().withRequested(widened)),
+            new Timeline(program.history()).with(next, reads, fleet.revisions()),
+            subject.healthy(),
+            Math.min(subject.covered(), time),
+            fleet);
+    return subject.healthy().size() < program.versionRuns().size()
+            && verdict instanceof RunPlanner.Draft draft
+        ? warnOfOldRules(draft)
+        : verdict;
+  }
+
+  private RunPlanner.Draft warnOfOldRules(RunPlanner.Draft draft) {
+    Deployment program = draft.program();
+    if (program.earlierRuns().isEmpty() && program.startPoint().scope().predecessors().isEmpty()) {
+      return draft;
+    }
+    var warnings = new ArrayList<>(draft.warnings());
+    warnings.add(
+        ("`%s` was suspended, and its earlier rules must still be evaluated for the rows that they"
+                + " owe. If they get it suspended again, resume it with larger `quotas`, or remove it"
+                + " and add the new rules with a `start`")
+            .formatted(name));
+    return new RunPlanner.Draft(program, List.copyOf(warnings));
   }
 
   private ProgramVersion version(ProgramVersion last, long from, SortedMap<String, String> tables) {

@@ -285,7 +285,10 @@ final class RunPlanner {
     var scope =
         new RunScope(
             period.tenure().until(), version.tables(), outputOrder(program), predecessors.chosen());
-    var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
+    StartPoint asked = program.requestedStart();
+    StartPoint startPoint =
+        new StartPoint(from, asked.since(), scope)
+            .ofVersionFrom(Math.max(asked.start(), period.tenure().from()));
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
     Result<CompiledProgram> result =

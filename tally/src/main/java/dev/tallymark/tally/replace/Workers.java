@@ -16,17 +16,19 @@ final class Workers {
   private static final int THREADS = 4;
 
   private final Host host;
+  private final String purpose;
   private final List<Clock> threads = new ArrayList<>();
 
-  Workers(Host host) {
+  Workers(Host host, String purpose) {
     this.host = host;
+    this.purpose = purpose;
   }
 
   /** Calls back on the node's thread, with the results in order. */
   <T, R> void map(List<T> items, Function<T, R> work, Consumer<List<R>> done) {
     int wanted = Math.clamp(items.size(), 1, THREADS);
     while (threads.size() < wanted) {
-      threads.add(host.threads().start("versions-" + threads.size(), Lane.NORMAL).clock());
+      threads.add(host.threads().start(purpose + "-" + threads.size(), Lane.NORMAL).clock());
     }
     var job = new Job<>(items, work, done, wanted);
     threads.subList(0, wanted).forEach(thread -> thread.after(0, () -> job.step(thread)));

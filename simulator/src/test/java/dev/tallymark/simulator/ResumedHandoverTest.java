@@ -1,0 +1,60 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.Tally;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A run that goes on from a progress takes over just the rows that its first run would have. */
+class ResumedHandoverTest {
+  private static final String MISSING =
+      """
+      .decl o(parcel: symbol, at: time) .output o
+      o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %dh }.
+      """;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 3, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void aNodeThatWasAwayGetsTheVersionsOwnRowWithTheNewNeed() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    ann.replace(program, MISSING.formatted(12), 30 * HOUR);
+    fleet.scan("handed over", "d000", 15 * HOUR, "arrive");
+    fleet.scan("own", "d000", 20 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000");
+    fleet.settle();
+    fleet.tally("t2").crash();
+    fleet.close(33 * HOUR, "d000");
+    fleet.settle();
+
+    Deployment now = ann.now("p");
+    StartPoint later = now.startAfter(33 * HOUR);
+    fleet.catalog.apply(
+        new Change.ResumeProgram(
+            now.id(), 1, CompiledProgram.compile(now, fleet.genesis(), later)));
+    fleet.settle();
+    Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
+    fleet.tally("t2").start();
+    fleet.close(100 * HOUR, "d000");
+    fleet.settle();
+    allowCopies.run();
+    fleet.world.run(30_000);
+
+    assertThat(fleet.events("t2", program, Optional.empty()))
+        .filteredOn(Tally.Answer.class::isInstance)
+        .map(event -> ((Tally.Answer) event).need().parts().getFirst().through())
+        .containsExactlyInAnyOrder(39 * HOUR, 32 * HOUR);
+    var stored = new Out();
+    later.write(stored);
+    assertThat(StartPoint.read(new In(stored.toBytes()))).isEqualTo(later);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** A program that takes long to plan holds back no other program's answers. */
+class SlowPlanningTest {
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void noFenceWaitsForTheWorkOfAnotherRequest() {
+    Deployment program = ann.deploy("p", Reviser.hits("arrive"));
+    closeAnHour();
+    fleet.busyThreads.occupy(purpose -> purpose.startsWith("versions") && fences() > 0);
+    ann.begin(program, Reviser.hits("depart"), OptionalLong.empty());
+    fleet.settle();
+    fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "depart");
+
+    assertThat(fleet.answers("t0", program)).hasSize(1);
+  }
+
+  @Test
+  void aRequestWaitsForWorkersBeforeItPutsUpItsFence() {
+    List<Deployment> programs =
+        List.of("a", "b", "c").stream().map(it -> ann.deploy(it, Reviser.hits("arrive"))).toList();
+    closeAnHour();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.startsWith("fenced"));
+    var outcomes = new ArrayList<List<ReplaceOutcome>>();
+    for (Deployment program : programs) {
+      outcomes.add(ann.begin(program, Reviser.hits("depart"), OptionalLong.empty()));
+      fleet.settle();
+    }
+    fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
+    assertThat(fleet.answers("t0", programs.getLast())).hasSize(1);
+
+    free.run();
+    outcomes.forEach(one -> assertThat(ann.finish(one)).isInstanceOf(ReplaceOutcome.Done.class));
+  }
+
+  @Test
+  void aNodeRunsNewProgramsWhileItLooksForOutdatedPlans() {
+    ann.deploy("old", Reviser.hits("arrive"));
+    var looked = new ArrayList<String>();
+    fleet.busyThreads.occupy(purpose -> purpose.equals("old-plans") && looked.add(purpose));
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.settle();
+    Deployment program = ann.deploy("new", Reviser.hits("depart"));
+    fleet.scan("A", "d000", 1, "depart");
+
+    assertThat(looked).isNotEmpty();
+    assertThat(fleet.answers("t0", program)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("the answers of another reader")
+  void theReadersOfATableDoNotWaitWhileOneOfThemIsPlanned() {
+    String reads = Reviser.hits("arrive").replace("}.", ", depot: d}, !region(d, \"none\").");
+    Deployment program = ann.deploy("p", reads);
+    ann.deploy("slow", reads + "// slow");
+    closeAnHour();
+    fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", "north"))));
+    var request = new NewTable(rows, OptionalLong.empty(), "admin", 0, false);
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, _ -> {}));
+    fleet.settle();
+    fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", program)).as("the answers of another reader").hasSize(1);
+  }
+
+  private void closeAnHour() {
+    fleet.close(ScriptedFleet.HOUR, "d000");
+    fleet.settle();
+  }
+
+  private int fences() {
+    return fleet.catalog.fleet().revisions().fences().size();
+  }
+}
