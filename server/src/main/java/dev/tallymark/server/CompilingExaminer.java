@@ -3,6 +3,7 @@ package dev.tallymark.server;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -299,7 +300,15 @@ public final class CompilingExaminer implements Examiner {
             DRAFT_PERCENT, genesis, revisions, source, StartPoint.BEGINNING, localWork, poll);
     return draft.value().isEmpty()
         ? draft
-        : acceptWithin(STARTED_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
+        : acceptWithin(
+            percentFor(startPoint), genesis, revisions, source, startPoint, localWork, poll);
+  }
+
+  /** The run of a version is resumed with the budget that its replacement had. */
+  private static int percentFor(StartPoint startPoint) {
+    return startPoint.scope().equals(RunScope.WHOLE)
+        ? STARTED_PERCENT
+        : (int) (100 * CompiledProgram.stepsFor(startPoint) / CompileBudget.STEPS);
   }
 
   private static Result<Accepted> acceptWithin(

@@ -16,10 +16,13 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.server.http.Examiner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A resume or a change of priority plans a run again from its progress, through the examiner. */
@@ -46,10 +49,24 @@ class ReplannedHandoverTest {
     assertPlannedAsAReplacementIs(1);
   }
 
-  private void assertPlannedAsAReplacementIs(int oldRevision) {
-    var old = new Predecessor(missing(24), oldRevision, RunScope.WHOLE.tables(), 30 * HOUR);
-    var from = new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
-    var source = new Source("alerts", missing(12));
+  @Test
+  void aLargeHandoverHasTheBudgetThatItsReplacementHad() {
+    var old = new ArrayList<Predecessor>();
+    for (int i = 0; i < 3; i++) {
+      old.add(new Predecessor(many(24 + i), 0, RunScope.WHOLE.tables(), (30 - i) * HOUR));
+    }
+    var from = new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.after(old));
+
+    assertThat(examine(new Source("alerts", many(12)), from)).isInstanceOf(Examiner.Accepted.class);
+  }
+
+  private static String many(int hours) {
+    return IntStream.range(0, 50)
+        .mapToObj(i -> missing(hours).replaceAll("\\bo\\b", "o" + i))
+        .collect(Collectors.joining());
+  }
+
+  private Examiner.Verdict examine(Source source, StartPoint from) {
     var verdict = new CompletableFuture<Examiner.Verdict>();
     examiner
         .atRevision(0)
@@ -61,7 +78,14 @@ class ReplannedHandoverTest {
             FleetProfile.UNKNOWN,
             () -> false,
             verdict::complete);
-    CompiledProgram examined = ((Examiner.Accepted) verdict.join()).compiled();
+    return verdict.join();
+  }
+
+  private void assertPlannedAsAReplacementIs(int oldRevision) {
+    var old = new Predecessor(missing(24), oldRevision, RunScope.WHOLE.tables(), 30 * HOUR);
+    var from = new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
+    var source = new Source("alerts", missing(12));
+    CompiledProgram examined = ((Examiner.Accepted) examine(source, from)).compiled();
 
     assertThat(examined.lookBack().earliest()).isEqualTo(7 * HOUR + 1);
     assertThat(examined.plan())

@@ -149,12 +149,10 @@ final class NewVersions {
         });
   }
 
-  /** Beside its predecessors, a version may have to match a blinded value with an open one. */
   private boolean mayKeepFromStarting(String reason) {
     Retention retention = cluster.newestFleet().retention();
-    return reason.contains("cannot be planned: a blinded value cannot be matched with an open one")
-        || (reason.contains("expired")
-            && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent()));
+    return reason.contains("expired")
+        && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
   }
 
   /** A little before or after the time that the scripts will have reached, or none. */

@@ -71,6 +71,33 @@ class LongHandoverTest {
   }
 
   @Test
+  void aVersionMayLookUpABlindedValueThatItsRuleNames() {
+    var blinded = ScriptedFleet.blinded(1, 2, 1);
+    var bob = new Reviser(blinded, "t0");
+    String source =
+        HEAD
+            + """
+            .decl busy(at: time)
+            busy(t) :- scan{parcel: p, at: t}, p = "r",
+                count : { route_stop(p, _), scan{at: u}, t < u, u <= t + 4h } > 1.
+            o("any", t) :- busy(t).
+            o(p, t) :- route_stop(p, _), busy(t), count : { scan{parcel: p, at: u} } > 1.
+            """;
+    var compiled =
+        CompiledProgram.compile(
+            blinded.genesis().schema(), 1, new Source("p", source), StartPoint.BEGINNING);
+    blinded.catalog.apply(new Change.AddProgram("p", source, 0, true).with(compiled.orElseThrow()));
+    blinded.settle();
+    assertThat(bob.replace(bob.now("p"), source + "// next", HOUR))
+        .isEqualTo(Reviser.done(HOUR, "p"));
+    blinded.scans(List.of("r", "other"), "d000", 2 * HOUR, "arrive");
+    blinded.scans(List.of("r", "other"), "d000", 3 * HOUR, "depart");
+    blinded.settle();
+
+    assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("any v2", "r v2");
+  }
+
+  @Test
   void aRowThatIsStillOpenOutlastsAnyNumberOfVersions() {
     Deployment program = ann.deploy("p", missing("100h"));
     fleet.scan("A", "d000", HOUR, "arrive");

@@ -9,7 +9,9 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** After an upgrade, a run that an earlier build planned with no guards gets a new plan. */
@@ -62,6 +64,55 @@ class OutdatedPlansTest {
     restartTallies();
 
     assertThat(ann.now("roams")).isEqualTo(program);
+  }
+
+  @Test
+  void aRunIsNotStoppedForAPlanThatNeedsADepotWhichHasLeftAndIsOff() {
+    Deployment program = deployWithoutGuards();
+    fleet.scan("A", "d001", 1500, "arrive");
+    fleet.close(2000, "d000");
+    fleet.close(Time.FOR_EVER, "d001");
+    fleet.world.run(60_000);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    restartTallies();
+    fleet.scan("A", "d000", 5000, "arrive");
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("A"));
+
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).start());
+    fleet.world.run(60_000);
+    assertThat(ann.now("roams").options().plan()).isNotEqualTo(program.options().plan());
+  }
+
+  @Test
+  void aRunIsPlannedAgainOnlyOnceAndRepeatsNothing() {
+    Deployment program = deployWithoutGuards();
+    fleet.scan("A", "d000", 1500, "arrive");
+    fleet.scan("A", "d001", 3000, "arrive");
+    fleet.close(2000, "d000", "d001");
+    fleet.settle();
+    restartTallies();
+    Deployment replanned = ann.now("roams");
+    fleet.close(4000, "d000", "d001");
+    restartTallies();
+
+    assertThat(ann.now("roams")).isEqualTo(replanned).isNotEqualTo(program);
+    assertThat(fleet.answers("t1", program)).containsExactly(List.of("A"));
+  }
+
+  @Test
+  @KnownBug("the row that the old plan hides")
+  void aRunWhoseFactsHaveExpiredLosesNoRowEither() {
+    Deployment program = deployWithoutGuards();
+    fleet.catalog.apply(
+        new Change.Retain(OptionalLong.of(ScriptedFleet.HOUR), OptionalLong.empty()));
+    fleet.scan("A", "d000", 100, "arrive");
+    fleet.scan("A", "d001", 200, "arrive");
+    fleet.close(9 * ScriptedFleet.HOUR, "d000", "d001");
+    fleet.world.run(60_000);
+    restartTallies();
+    fleet.scan("A", "d001", 10 * ScriptedFleet.HOUR, "arrive");
+
+    assertThat(fleet.answers("t0", program)).as("the row that the old plan hides").hasSize(1);
   }
 
   private Deployment deployWithoutGuards() {

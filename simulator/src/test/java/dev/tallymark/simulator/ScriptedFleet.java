@@ -341,7 +341,10 @@ final class ScriptedFleet {
   private TallyNode bootTally(Host host) {
     networks.put(host.name(), host.network());
     return new TallyNode(
-        busyThreads.in(host), genesis.atRevision(0), catalogAt(host), tallyHeapBytes.applyAsLong(host.name()));
+        busyThreads.in(host),
+        genesis.atRevision(0),
+        catalogAt(host),
+        tallyHeapBytes.applyAsLong(host.name()));
   }
 
   private void call(

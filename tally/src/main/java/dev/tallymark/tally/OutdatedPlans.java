@@ -1,13 +1,19 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.Witnesses;
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,10 +32,12 @@ final class OutdatedPlans {
   /** A run keeps this when it is resumed or moved with the same plan. */
   private record Planning(long origin, int version, long start, Optional<StoredPlan> plan) {
     static Planning of(Deployment run) {
-      return new Planning(run.origin(), run.tenure().version(), run.startPoint().start(), run.options().plan());
+      return new Planning(
+          run.origin(), run.tenure().version(), run.startPoint().start(), run.options().plan());
     }
   }
 
+  private final Genesis genesis;
   private final Catalog catalog;
   private final Witnesses witnesses;
   private final ProgramRestarts restarts;
@@ -39,7 +47,16 @@ final class OutdatedPlans {
   /** The ids of the runs that keep their plans, of which the log has been told. */
   private final Set<Long> kept = new HashSet<>();
 
-  OutdatedPlans(Clock clock, Catalog catalog, Witnesses witnesses, ProgramRestarts restarts) {
+  /** The depots that have left and have not replied. They may be switched off. */
+  private final Set<String> silent = new HashSet<>();
+
+  OutdatedPlans(
+      Clock clock,
+      Genesis genesis,
+      Catalog catalog,
+      Witnesses witnesses,
+      ProgramRestarts restarts) {
+    this.genesis = genesis;
     this.catalog = catalog;
     this.witnesses = witnesses;
     this.restarts = restarts;
@@ -52,6 +69,11 @@ final class OutdatedPlans {
             + " It gets a new one once every node is upgraded and has replied",
         run.name());
     if (outdated.isEmpty()) {
+      for (Site site : catalog.current().sites().values()) {
+        if (site.hasLeft() && silent.add(site.depot())) {
+          witnesses.awaitSite(site.depot(), () -> silent.remove(site.depot()));
+        }
+      }
       witnesses.awaitEveryNode(this::replan);
     }
     outdated.add(Planning.of(run));
@@ -66,7 +88,12 @@ final class OutdatedPlans {
       if (lost.missedBy(run, run.since()).isEmpty()) {
         restarts.replan(
             run,
-            () -> warnOnce(run, "the facts that it needs have expired, or the catalog is full"));
+            this::needsNoSilentDepot,
+            () ->
+                warnOnce(
+                    run,
+                    "the facts that it needs have expired or are at a depot that has left and is"
+                        + " off, or the catalog is full"));
       } else {
         warnOnce(run, "it would lose what it knows from a site that is written off");
       }
@@ -76,6 +103,25 @@ final class OutdatedPlans {
     } else {
       looking.within(LOOK_MILLIS);
     }
+  }
+
+  /** The old run may have all of such a depot's log, and a new one would wait for it. */
+  private boolean needsNoSilentDepot(CompiledProgram compiled) {
+    if (silent.isEmpty()) {
+      return true;
+    }
+    Schema schema = genesis.atRevision(compiled.plan().schemaRevision()).schema();
+    Debt debt =
+        Debt.of(compiled.plan().decode(schema).orElseThrow(), compiled.lookBack().earliest());
+    return catalog.current().sites().values().stream()
+        .filter(site -> silent.contains(site.depot()))
+        .allMatch(
+            site ->
+                site.status()
+                    .closedAhead()
+                    .filter(log -> log.through() == Time.FOR_EVER)
+                    .filter(log -> debt.isSettledBy(site.depot(), log))
+                    .isPresent());
   }
 
   private void warnOnce(Deployment run, String reason) {

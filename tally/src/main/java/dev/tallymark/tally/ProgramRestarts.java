@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Starts a program again from the progress that the tally nodes have saved, where the fleet needs
@@ -54,14 +55,22 @@ final class ProgramRestarts {
 
   /** For a program whose plan this node cannot run, and whose first facts have expired. */
   void replan(Deployment program) {
-    replan(program, () -> {});
+    replan(program, _ -> true, () -> {});
   }
 
-  /** The same for one whose plan should not run any longer. */
-  void replan(Deployment program, Runnable whenRefused) {
+  /** The same for one whose plan should not run any longer, if the new one could run. */
+  void replan(Deployment program, Predicate<CompiledProgram> couldRun, Runnable whenRefused) {
     attempt(
         program,
-        afresh(program, compiled -> Optional.of(new Change.ReplanProgram(program.id(), compiled))),
+        (progress, done) ->
+            plans.compile(
+                program,
+                program.startAfter(progress),
+                compiled ->
+                    propose(
+                        compiled.filter(couldRun),
+                        plan -> Optional.of(new Change.ReplanProgram(program.id(), plan)),
+                        done)),
         whenRefused);
   }
 

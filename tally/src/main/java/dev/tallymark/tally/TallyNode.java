@@ -165,7 +165,8 @@ public final class TallyNode implements Tally {
     catalog.watch(this::follow);
     questions = new Questions(host, genesis, catalog, answers, this::checkTwin);
     plans.replanWhereNeeded(
-        catalog.current(), new OutdatedPlans(host.clock(), catalog, witnesses, restarts)::add);
+        catalog.current(),
+        new OutdatedPlans(host.clock(), genesis, catalog, witnesses, restarts)::add);
     askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);

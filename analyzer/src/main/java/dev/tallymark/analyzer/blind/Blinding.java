@@ -2,17 +2,25 @@ package dev.tallymark.analyzer.blind;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Finds a plan whose shards need nothing but tokens, or refuses the program. Most programs have one
@@ -58,11 +66,57 @@ public final class Blinding {
     if (result.value().isPresent()) {
       return result;
     }
-    return Analyzer.analyze(rewritten(analysis.program()))
+    Result<Plan> pushed = planRewritten(analysis.program(), fleet, planning).orElse(result);
+    if (pushed.value().isPresent()) {
+      return pushed;
+    }
+    Program named = withNamedValues(analysis.program());
+    return named.rules().equals(analysis.program().rules())
+        ? pushed
+        : planRewritten(named, fleet, planning)
+            .filter(again -> again.value().isPresent())
+            .orElse(pushed);
+  }
+
+  private static Optional<Result<Plan>> planRewritten(
+      Program program, Layout.Fleet fleet, Planning planning) {
+    return Analyzer.analyze(rewritten(program))
         .value()
         .flatMap(pushed -> planning.plan(pushed, fleet).value())
-        .map(Blinding::markAndCheck)
-        .orElse(result);
+        .map(Blinding::markAndCheck);
+  }
+
+  /**
+   * Puts the constant in place of each blinded variable that a rule equates with one. Once that
+   * test is moved to the depots, the rest of the rule would have only a token for it.
+   */
+  private static Program withNamedValues(Program program) {
+    BlindedColumns blinded = BlindedColumns.of(program);
+    var rules = new ArrayList<Rule>();
+    for (Rule rule : program.rules()) {
+      Set<Term.Variable> secrets = blinded.variables(rule.body());
+      secrets.retainAll(
+          Variables.of(rule.body().stream().filter(Literal.Atom.class::isInstance).toList()));
+      var values = new HashMap<Term.Variable, Term>();
+      for (Literal literal : rule.body()) {
+        if (literal instanceof Literal.Comparison(var operator, var left, var right, _)
+            && operator == Literal.Operator.EQUAL) {
+          if (left instanceof Term.Variable variable && right instanceof Term.Symbol) {
+            values.put(variable, right);
+          } else if (right instanceof Term.Variable variable && left instanceof Term.Symbol) {
+            values.put(variable, left);
+          }
+        }
+      }
+      values.keySet().retainAll(secrets);
+      rules.add(Substitution.of(values).apply(rule));
+    }
+    return new Program(
+        program.schema(),
+        program.relations(),
+        List.copyOf(rules),
+        program.outputs(),
+        program.directives());
   }
 
   private static Result<Plan> markAndCheck(Plan plan) {

@@ -184,10 +184,7 @@ public final class Handover {
     var body = new ArrayList<>(rule.body());
     for (Analysis.Verdict verdict : own.points()) {
       if (verdict instanceof Analysis.Waits waits && rule.body().contains(waits.point())) {
-        waits
-            .need()
-            .forEach(
-                wait -> body.add(tests.noLater(wait, waits.point().outer(), begins)));
+        waits.need().forEach(wait -> body.add(tests.noLater(wait, waits.point().outer(), begins)));
       }
     }
     return new Rule(rule.head(), List.copyOf(body), rule.span());

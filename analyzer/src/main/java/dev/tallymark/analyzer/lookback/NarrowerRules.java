@@ -139,7 +139,8 @@ final class NarrowerRules {
       same =
           wanted.get(i).type() == other.type()
               && switch (wanted.get(i)) {
-                case Variable variable -> images.computeIfAbsent(variable, _ -> other).equals(other);
+                case Variable variable ->
+                    images.computeIfAbsent(variable, _ -> other).equals(other);
                 case Term.Call call ->
                     other instanceof Term.Call its
                         && call.functor() == its.functor()

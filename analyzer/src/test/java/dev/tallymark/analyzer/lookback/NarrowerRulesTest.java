@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NarrowerRulesTest {
   private static final Schema SCHEMA =
       Language.schema(
-              new Source("schema", ".stream s(parcel: symbol, depot: symbol owner, at: time clock)"))
+              new Source(
+                  "schema", ".stream s(parcel: symbol, depot: symbol owner, at: time clock)"))
           .orElseThrow();
 
   /** The first rules are narrower than the second, and not the other way round. */

@@ -61,7 +61,15 @@ public final class Replacements {
     this.catalog = catalog;
     var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
     context =
-        new Cutover.Context(host, genesis, answers, poll, witnesses, depots, new Workers(host, "versions"), new ReservedWorkers(host));
+        new Cutover.Context(
+            host,
+            genesis,
+            answers,
+            poll,
+            witnesses,
+            depots,
+            new Workers(host, "versions"),
+            new ReservedWorkers(host));
     poll.follow(catalog.current());
     host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -91,25 +92,40 @@ public final class Witnesses {
    * before version 3 of the wire format never do, so it tells when an upgrade from those is over.
    */
   public void awaitEveryNode(Runnable then) {
+    await(
+        () ->
+            Stream.concat(
+                catalog.current().tallies().stream(),
+                openSites().stream().flatMap(Witnesses::members)),
+        then);
+  }
+
+  /** The same for the members of one site, which need not be open. */
+  public void awaitSite(String depot, Runnable then) {
+    await(
+        () ->
+            Stream.ofNullable(catalog.current().sites().get(depot))
+                .filter(site -> !site.isWrittenOff())
+                .flatMap(Witnesses::members),
+        then);
+  }
+
+  private void await(Supplier<Stream<String>> nodes, Runnable then) {
     long name = host.random().nextLong();
     var heard = new HashSet<String>();
     rounds.put(name, (from, _) -> heard.add(from));
-    askEveryNode(name, heard, then);
+    askEveryNode(name, nodes, heard, then);
   }
 
-  private void askEveryNode(long name, Set<String> heard, Runnable then) {
-    List<String> unheard =
-        Stream.concat(
-                catalog.current().tallies().stream(),
-                openSites().stream().flatMap(Witnesses::members))
-            .filter(node -> !heard.contains(node))
-            .toList();
+  private void askEveryNode(
+      long name, Supplier<Stream<String>> nodes, Set<String> heard, Runnable then) {
+    List<String> unheard = nodes.get().filter(node -> !heard.contains(node)).toList();
     if (unheard.isEmpty()) {
       rounds.remove(name);
       then.run();
     } else {
       unheard.forEach(node -> ask(node, name, false));
-      host.clock().after(ROLL_CALL_MILLIS, () -> askEveryNode(name, heard, then));
+      host.clock().after(ROLL_CALL_MILLIS, () -> askEveryNode(name, nodes, heard, then));
     }
   }
 
