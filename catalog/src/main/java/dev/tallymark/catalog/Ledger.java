@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.LostChanges;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.seal.In;
@@ -112,6 +113,7 @@ final class Ledger {
             : Transition.withHistoryCounted(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
+      fleet = LostChanges.notingWhatIsUndone(before, inner, fleet);
       switch (inner) {
         case Change.RemoveProgram(long id) ->
             before.programs().values().stream()
