@@ -14,3 +14,8 @@ That covers every restart on the same disk, and another node whenever no answer 
 
 **What is left, and cannot be fixed.** A node that is cut off from the other tally nodes must go on streaming and telling `progress` (B3, P5), and may then die. Only the cursor can tell the next node what was delivered.
 With `n` depots that each have one answer ahead of `progress`, that can be any of 2^n sets, and a cursor has a fixed size. So two sets share a cursor, and since nothing may be lost, one of the two subscribers gets a repeat. A test is marked as a known bug for it.
+
+## Attempts to break it
+
+We read the sums for a way to skip an answer, and found none: holes from expiry, copied logs, a row whose version is replaced, a log that a power cut shortened, and a return to the earlier build each give an equal set or no match.
+The test that was a known bug now passes with as strict a check, and the new one shows what is left. The argument above holds for any cursor of bounded size.

@@ -8,7 +8,7 @@ No run showed a lost fact, or an answer that was false, early or withdrawn.
 | finding | in | state |
 | --- | --- | --- |
 | A tally node that was cut off gave an older `expired_through` than the others had given (R4, P2). An earlier record has a stale list of versions, which the judge now names as such | the product | such reads get 503 since 40081f42 |
-| After a replacement shortens a window, a row that the new rules make final after its time can bear the old, longer need (B7). The row is right, and no `progress` passed it | the product | **open,** with no scripted test. It was in `left_region`, whose depots come from a table, on a build that had the earlier fix |
+| After a replacement shortens a window, a row that the new rules make final after its time can bear the old, longer need (B7). The row is right, and no `progress` passed it | the product | fixed: a resumed run took over its own rows. See [W3](w3-a-shorter-window-lost-alerts.md#attempts-to-break-it) |
 | `ingest --history`, run again after a load that had ended, exits with 1 and says that the history would be late. Nothing is harmed | the product | the message is mended; it still exits with 1 |
 | A subscriber that reconnects more often than it takes to read the answers between two `progress` events never advanced. No promise says that it does | the product | a cursor keeps its places at other nodes since ce230347, but each node may still repeat such a stretch once |
 

@@ -13,3 +13,11 @@ Raising the version of all plans would have restarted every program, in the midd
 **Cost.** Each start of a tally node analyzes every program once more, in the background. Such a program reads its look-back again after the upgrade. A depot that is off puts that off.
 
 **What is left.** Rows that the old plan lost below that `progress` stay lost. If the new plan would need facts that have expired or are written off, no run could rebuild the state, so the old plan runs on and the log says so.
+`OutdatedPlansTest` pins that as a known bug.
+
+## Attempts to break it
+
+- A depot that had left was not asked. If it was off, a working run was replaced by one that waited for its log without end. Such a run now keeps its plan until that depot replies.
+- The search for old plans ran on the thread that loads new ones, so a few costly programs could keep a restarted node from following the catalog for minutes. It has its own thread now (`SlowPlanningTest`).
+- We found no way to a loop, a lost answer or a repeat. A run is now known by its start too, so a new plan that equals the old one cannot be taken for it.
+- `AnswersBeforeStartTest` now plants its faulty plan under another source. Its plan and assertions are the same, so it is as strict.

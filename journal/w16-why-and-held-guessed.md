@@ -18,3 +18,5 @@ We read both for programs with several versions, and found three faults. `Questi
 - `held` showed one version's rows, also those beyond its end that would never come, left out the next version's, and called that complete. It now joins the versions that still owe answers, each within its time. With more than four it says `incomplete`.
 - `why` said `no candidate` of a row with derivations on both sides of a replacement, while the log did not have it yet. The probe had met the earlier one first, and asked the old rules. If those rule it out, a second probe now looks for a later derivation.
 - `why` said `derived` of a row that fell between two versions, and is no answer. It now gives 422 and says so, or 503 while the row may still be handed over.
+
+A mutant undoes each of those three fixes, and its test fails.

@@ -38,7 +38,8 @@ After that time it is dropped, so its look-back no longer brings a 422 to a repl
 About one simulator seed in 600 had a program that was accepted alone, and could not be planned beside its predecessor. The budget was too small for the guards and copies, and is now eight drafts for each part, up to forty.
 The planner gave up after splitting eight relations that mix constants with blinded values, and a handover copies each. And an output with parcels from one rule and depots from another had to be kept on the shards; `RuleSorts` now keeps such rules apart.
 `BlindedHandoverTest` and `LongHandoverTest` show the last two, and seed 144 the first. The cost is that planning a hostile replacement can take 40 s of a worker.
-Seed 2000633 is still refused, with a 422 that names the handover: its recursion matches a table's parcels with blinded ones inside a threshold. We did not find a plan for it.
+Seed 2000633 was refused for its start alone. A rule equated a blinded variable with a constant, and once that test had moved to the depots, a lookup in a table had only the token. `Blinding` now tries again with the constant in its place, which `LongHandoverTest` shows. The simulator excuses no such refusal any more.
+A resume over HTTP had three drafts for a run that was planned with more, and so kept the old look-back. It now has the same budget (`ReplannedHandoverTest`).
 
 ## What cannot be fixed
 
@@ -55,7 +56,12 @@ One limit is left that could be lifted only at a cost without bound. Where nothi
   On real nodes, a change of priority two hours after a replacement lost 10 of 47 alerts under a `progress` that covered them, and it loses none now. The simulator had missed it, since it plans again through `PlanLoader`.
   The promise check once missed three such rows. Its record was not kept, but that scenario does resume programs and change their priority.
   Both ways now make the same plan, which `ReplannedHandoverTest` checks, also with a predecessor under a later schema. The cost is that such a run reads the old look-back again.
-- **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean. It has since [shown again](promise-check-after-the-fixes.md), in a program whose depots come from a table, so a part is open.
+- **A row of the new version's own could bear the old, longer need.** `Handover.finalBy` leaves such rows out, which `VersionBoundariesTest` pins. But it went by the start of the run, so after a resume or a change of priority it took over the rows that its version had just given.
+  A node that was away got them with the old need, as the promise check's `versions` with seed 421 showed. Such a run's start point now holds the time at which its version began (`ResumedHandoverTest`).
+- **A runaway could no longer be cured by replacing it.** Its rules ran on beside the mended ones, and got those suspended too. `NarrowerRules` now shows when new rules only add conditions to old ones that never wait. The old ones derive each such row no later, so nothing is taken over.
+  Otherwise only the old rules can tell which rows both derive, and to skip them would lose answers. The reply then warns, and names the two cures. `ReplacedRunawayTest` has both cases, and pins the second as a known bug.
+- **Slow planning held back other programs' answers.** A replacement with no `start` is planned behind its fence, and waited there for the one thread on which all single programs were planned. It now reserves threads before it puts up the fence, so at most two such requests are planned at once at a node.
+  A table with no `from` still holds all its readers while the slowest is planned. `SlowPlanningTest` has both, and pins the second.
 - **To put an earlier text again got the 422 of a `restore`,** whose advice was to do just that. Such a text was always read under its old schema. It is now read under the newest if it is refused for that reason, and `ReplaceIT` shows it.
   One text can now stand for two revisions, so a resume and a `restore` go by the version's own revision, and no longer by its text.
 - Some 200 seeds of three versions in a row, with the last planned again, lost nothing. `HandoverTest` keeps 40. Of 1,300 pairs of other shapes, none was refused or gave a wrong row. One lost rows that the old rules derive from a fact after `T`, which is the limit above.

@@ -92,6 +92,7 @@ class LongHandoverTest {
         .isEqualTo(Reviser.done(HOUR, "p"));
     blinded.scans(List.of("r", "other"), "d000", 2 * HOUR, "arrive");
     blinded.scans(List.of("r", "other"), "d000", 3 * HOUR, "depart");
+    blinded.scan("other", "d000", 4 * HOUR, "depart");
     blinded.settle();
 
     assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("any v2", "r v2");
