@@ -1,4 +1,5 @@
 package dev.tallymark.analyzer.blind;
+import dev.tallymark.analyzer.ir.Literals;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
@@ -27,6 +28,14 @@ public final class Blinding {
    * of each, if it takes over from earlier versions.
    */
   private static final int MOST_ROUNDS = 100;
+
+  /**
+   * A split can double the rules, and can leave another relation to split. So beyond these rounds it
+   * goes on only while the rules have not grown by more than {@link #MOST_GROWTH} times.
+   */
+  private static final int FREE_ROUNDS = 8;
+
+  private static final int MOST_GROWTH = 8;
 
   /** The rest of the planner, which knows nothing of tokens but what not to move to the shards. */
   public interface Planning {
@@ -73,7 +82,8 @@ public final class Blinding {
   private static Program rewritten(Program program) {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
-    for (int round = 0; round < MOST_ROUNDS; round++) {
+    long mostAtoms = MOST_GROWTH * atomsIn(rules);
+    for (int round = 0; round < MOST_ROUNDS && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms); round++) {
       List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names), names);
       if (next.equals(rules)) {
         break;
@@ -87,6 +97,10 @@ public final class Blinding {
         rules,
         program.outputs(),
         program.directives());
+  }
+
+  private static long atomsIn(List<Rule> rules) {
+    return rules.stream().mapToLong(rule -> 1 + Literals.atoms(rule.body()).size()).sum();
   }
 
   static Rule unified(Rule rule) {
