@@ -1,8 +1,8 @@
 package dev.tallymark.analyzer.blind;
-import dev.tallymark.analyzer.ir.Literals;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.rewrite.Clause;
@@ -30,8 +30,8 @@ public final class Blinding {
   private static final int MOST_ROUNDS = 100;
 
   /**
-   * A split can double the rules, and can leave another relation to split. So beyond these rounds it
-   * goes on only while the rules have not grown by more than {@link #MOST_GROWTH} times.
+   * A split can double the rules, and can leave another relation to split. So beyond these rounds
+   * it goes on only while the rules have not grown by more than {@link #MOST_GROWTH} times.
    */
   private static final int FREE_ROUNDS = 8;
 
@@ -83,7 +83,9 @@ public final class Blinding {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
     long mostAtoms = MOST_GROWTH * atomsIn(rules);
-    for (int round = 0; round < MOST_ROUNDS && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms); round++) {
+    for (int round = 0;
+        round < MOST_ROUNDS && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);
+        round++) {
       List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names), names);
       if (next.equals(rules)) {
         break;
