@@ -24,8 +24,8 @@ If some depot has closed for ever, there is no bound on what a stalled program c
 
 `HolidayPromiseTest` found three faults.
 
-- **An owner on an old disk forgot its promise,** and sent a later fact or close while it could not reach the catalog. Under a wall clock its log shows a close ahead. If its copy of the catalog has no promise about that one, it now sends nothing later until a quorum has confirmed the copy, or the close's time has come.
-  So a later fact waits for the quorum after a restart, even if no promise was made. Under a manual clock any close may be ahead of the time of day, and the same rule would stop such depots after each restart without a quorum. That needs a mark in the log, and is open.
+- **An owner on an old disk forgot its promise,** and sent a later fact or close while it could not reach the catalog. The promise is now noted in the log before it is made, and so is its end (`LoggedPause`).
+  An owner whose copy of the catalog lacks that promise keeps it until a quorum has confirmed the copy. That costs two small entries in the log, which earlier builds store and ignore.
 - **A tally node whose clock was slow** took a holiday that was over for one that went on, and accepted a change without the depot. It now waits for the time of some site, up to 5 s after its start.
 - **A fact that was held back stayed so after the reopening,** if there was no quorum and the log did not grow. The feeds now go on by the clock.
 

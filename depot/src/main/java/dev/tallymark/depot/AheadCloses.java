@@ -169,7 +169,7 @@ final class AheadCloses {
   }
 
   private ClosedAhead summary(long through) {
-    CommittedLog.Prefix all = log.prefix(log.committed());
+    CommittedLog.Prefix all = log.prefix(pause.endOfLog());
     // Any time will do to start from, since every later fact is looked at. This one leaves few.
     long closedBefore = log.prefix(Math.min(log.firstFor(through), all.position())).horizon();
     long latestFact = Math.min(lead.now(), closedBefore);

@@ -80,7 +80,7 @@ final class Owner {
             () -> clockSetting(log, genesis).allowanceMillis(),
             lateness,
             new TrafficSampler(genesis, log, streams));
-    pause = new PausePromise(site.depot(), catalog, host.disk(), log, lead, releaseFeeds);
+    pause = new PausePromise(site.depot(), catalog, host.disk(), new LoggedPause(log, lead, host.random()), releaseFeeds);
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
@@ -104,9 +104,7 @@ final class Owner {
     }
     closeAll(joinedAt);
     followClockSetting(log.prefix(log.length()).horizon());
-    if (closer != null) {
-      pause.lookForForgottenPromise();
-    }
+    pause.start();
     reporter.report();
     lead.whenCommitted(clockReporter::report);
     lead.whenCommitted(this::reportEnds);

@@ -11,9 +11,7 @@ import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.SitePause.Stage;
 import dev.tallymark.node.fleet.SiteStatus;
-import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
-import java.util.List;
 import java.util.Optional;
 
 /** Makes, keeps and ends the depot's {@link SitePause}, for as long as one session leads. */
@@ -23,50 +21,48 @@ final class PausePromise {
   private final String depot;
   private final Catalog catalog;
   private final Disk disk;
+  private final LoggedPause logged;
   private final Log log;
   private final Lead lead;
   private final Runnable releaseFeeds;
   private boolean reporting;
   private boolean holding;
 
-  /**
-   * The end of a close ahead that the log had when this session began, and that this node's copy of
-   * the catalog knew no promise about. That copy may be from an old disk.
-   */
-  private long doubtfulUntil = Time.NEVER;
+  /** What {@link #logged} has. Only this session changes it. */
+  private Optional<ClosedAhead> inLog;
+
+  /** This node's copy of the catalog lacks that promise, and no quorum has confirmed the copy. */
+  private boolean forgotten;
 
   PausePromise(
-      String depot, Catalog catalog, Disk disk, Log log, Lead lead, Runnable releaseFeeds) {
+      String depot,
+      Catalog catalog,
+      Disk disk,
+      LoggedPause logged,
+      Runnable releaseFeeds) {
     this.depot = depot;
     this.catalog = catalog;
     this.disk = disk;
-    this.log = log;
-    this.lead = lead;
+    this.logged = logged;
     this.releaseFeeds = releaseFeeds;
+    log = logged.log();
+    lead = logged.lead();
+    inLog = logged.read();
+    long heardOf = status().pause().map(SitePause::position).orElse(-1L);
+    forgotten = inLog.filter(ahead -> ahead.end().position() > heardOf).isPresent();
   }
 
-  /** Under a wall clock only a close ahead is in the future, so the log shows if there was one. */
-  void lookForForgottenPromise() {
-    long horizon = log.horizon(log.length());
-    long end = Math.min(horizon, leastClose(log.marks()));
-    boolean isKnown =
-        status().pauseStage().isPresent()
-            && status().closedAhead().filter(ahead -> ahead.horizon() >= horizon).isPresent();
-    if (lead.now() < end && !isKnown) {
-      doubtfulUntil = end;
-      confirmCatalog();
+  void start() {
+    if (forgotten) {
+      catalog.refresh(
+          fresh ->
+              lead.later(
+                  fresh ? 0 : RETRY_MILLIS,
+                  () -> {
+                    forgotten = !fresh;
+                    start();
+                  }));
     }
-  }
-
-  private void confirmCatalog() {
-    catalog.refresh(
-        fresh -> {
-          if (fresh || lead.now() >= doubtfulUntil) {
-            doubtfulUntil = Time.NEVER;
-          } else {
-            lead.later(RETRY_MILLIS, this::confirmCatalog);
-          }
-        });
   }
 
   /** Whether the twins must be sent nothing until the catalog has heard that the pause is over. */
@@ -93,24 +89,15 @@ final class PausePromise {
 
   private boolean wouldBreakPromise() {
     return status().pauseStage().filter(stage -> stage != Stage.OVER).isPresent()
-        && status()
-            .closedAhead()
-            .filter(ahead -> hasGoneOn(ahead, log.committed()) && lead.now() < ahead.through())
-            .isPresent();
+        && status().closedAhead().filter(this::isOvertakenEarly).isPresent();
   }
 
-  /** A log that has no later fact or close than its first entry of the future breaks none. */
   private boolean mayBreakForgottenPromise() {
-    if (lead.now() >= doubtfulUntil) {
-      return false;
-    }
-    long end = log.committed();
-    List<Mark> first = log.prefix(Math.min(log.firstFor(lead.now() + 1) + 1, end)).marks();
-    return log.newest(end) > leastClose(first) || !first.equals(log.prefix(end).marks());
+    return forgotten && inLog.filter(this::isOvertakenEarly).isPresent();
   }
 
-  private static long leastClose(List<Mark> marks) {
-    return marks.stream().mapToLong(Mark::through).min().orElse(Time.NEVER);
+  private boolean isOvertakenEarly(ClosedAhead ahead) {
+    return lead.now() < ahead.through() && hasGoneOn(ahead, log.committed());
   }
 
   /** Whether the catalog has yet to hear something. */
@@ -120,12 +107,42 @@ final class PausePromise {
 
   /** To be called when the catalog has changed, or the log has grown. */
   void report() {
-    if (reporting || !(next().orElse(null) instanceof SitePause pause)) {
+    if (reporting) {
+      return;
+    }
+    if (!(next().orElse(null) instanceof SitePause pause)) {
+      if (inLog.filter(this::isOvertakenEarly).isPresent() && !forgotten && !wouldBreakPromise()) {
+        writeToLog(Optional.empty());
+      }
+      return;
+    }
+    if (pause.stage() == Stage.PROMISED && !inLog.equals(status().closedAhead())) {
+      writeToLog(status().closedAhead());
+      return;
+    }
+    if (pause.stage() == Stage.PROMISED && !logged.isCommitted()) {
       return;
     }
     reporting = true;
     // The announcement must outlive a restart before anybody relies on the promise.
     disk.sync(() -> catalog.propose(new Change.ReportPause(depot, pause), this::reported));
+  }
+
+  /** Not at once, since the caller may be in the middle of a commit. */
+  private void writeToLog(Optional<ClosedAhead> ahead) {
+    reporting = true;
+    lead.later(
+        0,
+        () -> {
+          reporting = false;
+          inLog = ahead;
+          logged.write(ahead);
+        });
+  }
+
+  /** Where the log ends, for the record of a close ahead. */
+  long endOfLog() {
+    return logged.endOfTheRest();
   }
 
   private void reported(Catalog.Outcome outcome) {

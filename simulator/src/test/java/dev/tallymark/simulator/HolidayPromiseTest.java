@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
@@ -31,7 +32,6 @@ class HolidayPromiseTest {
   }
 
   @Test
-  @KnownBug("keeps the promise")
   void soDoesOneThatClosesOnlyWhenItIsTold() {
     takeALaterFactOnAnOldDisk();
     assertThat(admin.rowsAt("t0", program)).as("it keeps the promise").isEmpty();
@@ -63,6 +63,48 @@ class HolidayPromiseTest {
     setCutOff(false);
     fleet.settle();
     assertThat(admin.rowsAt("t0", program)).containsExactly("late v1");
+  }
+
+  @Test
+  void anOwnerOnAnOldDiskNeedsNoQuorumOnceThePromiseIsOver() {
+    var old = fleet.member(owner).disk().copy();
+    fleet.closeAhead(200 * HOUR, "d002");
+    fleet.scan("first", "d002", 210 * HOUR, "arrive");
+    fleet.settle();
+    setCutOff(true);
+    fleet.member(owner).restore(old);
+    fleet.member(owner).start();
+    fleet.scan("second", "d002", 211 * HOUR, "arrive");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("first v1", "second v1");
+  }
+
+  @Test
+  void aPromiseThatTheCatalogHasLostHoldsNothingBack() {
+    var before = fleet.catalog.fleet();
+    fleet.closeAhead(200 * HOUR, "d002");
+    fleet.catalog.loseChangesSince(before);
+    fleet.settle();
+    fleet.member(owner).crash();
+    fleet.member(owner).start();
+    fleet.scan("late", "d002", 210 * HOUR, "arrive");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("late v1");
+  }
+
+  @Test
+  void theNoteInTheLogHoldsUpNeitherARepeatedCloseNorARestartedNode() {
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.closeAhead(200 * HOUR, "d002");
+    fleet.settle();
+    long version = fleet.catalog.fleet().version();
+    fleet.closeAhead(200 * HOUR, "d002");
+    assertThat(fleet.catalog.fleet().version()).isEqualTo(version);
+
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+    assertThat(admin.replace(program, hits("depart"))).isEqualTo(done(2 * HOUR, "hit"));
   }
 
   @Test
