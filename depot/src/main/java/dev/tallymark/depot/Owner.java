@@ -80,7 +80,13 @@ final class Owner {
             () -> clockSetting(log, genesis).allowanceMillis(),
             lateness,
             new TrafficSampler(genesis, log, streams));
-    pause = new PausePromise(site.depot(), catalog, host.disk(), new LoggedPause(log, lead, host.random()), releaseFeeds);
+    pause =
+        new PausePromise(
+            site.depot(),
+            catalog,
+            host.disk(),
+            new LoggedPause(log, lead, host.random()),
+            releaseFeeds);
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);

@@ -35,11 +35,7 @@ final class PausePromise {
   private boolean forgotten;
 
   PausePromise(
-      String depot,
-      Catalog catalog,
-      Disk disk,
-      LoggedPause logged,
-      Runnable releaseFeeds) {
+      String depot, Catalog catalog, Disk disk, LoggedPause logged, Runnable releaseFeeds) {
     this.depot = depot;
     this.catalog = catalog;
     this.disk = disk;
