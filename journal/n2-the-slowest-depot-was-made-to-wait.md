@@ -42,7 +42,7 @@ Rules that keep nothing could in principle go on. That needs a place in each log
 **Attempts to break it.** That fix brought a new bug: a restart during the wait got the program suspended (P8). It had been saved beyond its quota, and was weighed before the twin saw that a depot was behind.
 A restored program now counts as waiting for a minute, and for as long as its lane is beyond the quota (`CrowdedPaceTest`, and two mutants). The cost is that any program may overrun the quota by that quarter after a restart.
 
-On real processes with 160 and 256 MiB of heap and no disk for state, three programs waited for a silent depot while up to two million facts came. No node ran out of memory, and all answers came afterwards. That was three runs, with three depots.
+On real processes with 160 and 256 MiB of heap and no disk for state, two or three programs waited for a silent depot while up to two million facts came. No node ran out of memory, and all answers came afterwards. That was four runs, with three depots. In the last, after this fix, two programs were 4% beyond the quota and outlasted a restart of both twins.
 
 ## State grew although every window was closed
 
