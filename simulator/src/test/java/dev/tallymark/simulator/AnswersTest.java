@@ -174,6 +174,27 @@ class AnswersTest {
     assertThat(rowsOf(fleet.events("t2", seen, Optional.of(third.getLast().cursor())))).isEmpty();
   }
 
+  /** There the cursor's position means nothing, so it must name the answer. */
+  @Test
+  void norAtANodeThatGotItsAnswersInAnotherOrder() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    Runnable heal =
+        fleet.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
+    fleet.scan("ahead", "d000", 100, "arrive");
+    fleet.close(5, "d000", "d001");
+    fleet.settle();
+    List<Tally.Event> first = fleet.events("t0", seen, Optional.empty());
+    assertThat(rowsOf(first)).containsExactly(List.of("ahead"));
+
+    fleet.scan("other", "d001", 50, "arrive");
+    fleet.settle();
+    heal.run();
+    assertThat(fleet.answers("t1", seen)).containsExactly(List.of("other"), List.of("ahead"));
+    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(first.getLast().cursor()))))
+        .containsExactly(List.of("other"));
+  }
+
   @Test
   void norAfterResumingAtTheSameNodeOnTheWay() {
     var fleet = new ScriptedFleet(1, 2, 1);
