@@ -43,6 +43,29 @@ class RestlessSubscriberTest {
     assertThat(rows.size()).isEqualTo(PARCELS);
   }
 
+  /** A position in one log then means nothing in the other. */
+  @Test
+  void itGetsThroughBetweenNodesThatGotTheirAnswersInOtherOrders() {
+    var two = new ScriptedFleet(2, 2, 1);
+    Deployment seen =
+        two.deploy("seen", ".decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.");
+    Runnable heal = two.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
+    two.scans(IntStream.range(0, PARCELS).mapToObj(i -> "p" + i).toList(), "d000", HOUR, "out");
+    two.settle();
+    two.scan("first at t1", "d001", HOUR, "out");
+    two.settle();
+    heal.run();
+    two.close(HOUR, "d000", "d001");
+    two.settle();
+
+    for (int turn = 0; turn < 60 && progress < HOUR; turn++) {
+      readSome(two, "t" + turn % 2, seen);
+    }
+
+    assertThat(progress).isEqualTo(HOUR);
+    assertThat(rows.size()).isEqualTo(PARCELS + 1);
+  }
+
   /** Each start gives a log a new name, so more places are visited than a cursor keeps. */
   @Test
   void norDoesItLoseAnythingWhileNodesRestartOrLoseTheirDisksAndAnswersStillCome() {
@@ -74,7 +97,11 @@ class RestlessSubscriberTest {
   }
 
   private void readSome(String node, Deployment program) {
-    Tally.Subscription subscription = fleet.tally(node).node().subscribe(program, cursor, () -> {});
+    readSome(fleet, node, program);
+  }
+
+  private void readSome(ScriptedFleet of, String node, Deployment program) {
+    Tally.Subscription subscription = of.tally(node).node().subscribe(program, cursor, () -> {});
     var events = new ArrayList<Tally.Event>();
     for (int polls = 0; polls < 1_000 && events.size() < 500; polls++) {
       events.addAll(subscription.poll(100));
