@@ -179,8 +179,7 @@ class AnswersTest {
   void norAtANodeThatGotItsAnswersInAnotherOrder() {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment seen = fleet.deploy("seen", SEEN);
-    Runnable heal =
-        fleet.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
+    Runnable heal = fleet.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
     fleet.scan("ahead", "d000", 100, "arrive");
     fleet.close(5, "d000", "d001");
     fleet.settle();
