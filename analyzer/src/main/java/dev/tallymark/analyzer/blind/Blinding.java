@@ -2,17 +2,26 @@ package dev.tallymark.analyzer.blind;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Finds a plan whose shards need nothing but tokens, or refuses the program. Most programs have one
@@ -27,6 +36,14 @@ public final class Blinding {
    * of each, if it takes over from earlier versions.
    */
   private static final int MOST_ROUNDS = 100;
+
+  /**
+   * A split can double the rules, and can leave another relation to split. So beyond these rounds
+   * it goes on only while the rules have not grown by more than {@link #MOST_GROWTH} times.
+   */
+  private static final int FREE_ROUNDS = 8;
+
+  private static final int MOST_GROWTH = 8;
 
   /** The rest of the planner, which knows nothing of tokens but what not to move to the shards. */
   public interface Planning {
@@ -58,11 +75,57 @@ public final class Blinding {
     if (result.value().isPresent()) {
       return result;
     }
-    return Analyzer.analyze(rewritten(analysis.program()))
+    Result<Plan> pushed = planRewritten(analysis.program(), fleet, planning).orElse(result);
+    if (pushed.value().isPresent()) {
+      return pushed;
+    }
+    Program named = withNamedValues(analysis.program());
+    return named.rules().equals(analysis.program().rules())
+        ? pushed
+        : planRewritten(named, fleet, planning)
+            .filter(again -> again.value().isPresent())
+            .orElse(pushed);
+  }
+
+  private static Optional<Result<Plan>> planRewritten(
+      Program program, Layout.Fleet fleet, Planning planning) {
+    return Analyzer.analyze(rewritten(program))
         .value()
         .flatMap(pushed -> planning.plan(pushed, fleet).value())
-        .map(Blinding::markAndCheck)
-        .orElse(result);
+        .map(Blinding::markAndCheck);
+  }
+
+  /**
+   * Puts the constant in place of each blinded variable that a rule equates with one. Once that
+   * test is moved to the depots, the rest of the rule would have only a token for it.
+   */
+  private static Program withNamedValues(Program program) {
+    BlindedColumns blinded = BlindedColumns.of(program);
+    var rules = new ArrayList<Rule>();
+    for (Rule rule : program.rules()) {
+      Set<Term.Variable> secrets = blinded.variables(rule.body());
+      secrets.retainAll(
+          Variables.of(rule.body().stream().filter(Literal.Atom.class::isInstance).toList()));
+      var values = new HashMap<Term.Variable, Term>();
+      for (Literal literal : rule.body()) {
+        if (literal instanceof Literal.Comparison(var operator, var left, var right, _)
+            && operator == Literal.Operator.EQUAL) {
+          if (left instanceof Term.Variable variable && right instanceof Term.Symbol) {
+            values.put(variable, right);
+          } else if (right instanceof Term.Variable variable && left instanceof Term.Symbol) {
+            values.put(variable, left);
+          }
+        }
+      }
+      values.keySet().retainAll(secrets);
+      rules.add(Substitution.of(values).apply(rule));
+    }
+    return new Program(
+        program.schema(),
+        program.relations(),
+        List.copyOf(rules),
+        program.outputs(),
+        program.directives());
   }
 
   private static Result<Plan> markAndCheck(Plan plan) {
@@ -73,7 +136,10 @@ public final class Blinding {
   private static Program rewritten(Program program) {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
-    for (int round = 0; round < MOST_ROUNDS; round++) {
+    long mostAtoms = MOST_GROWTH * atomsIn(rules);
+    for (int round = 0;
+        round < MOST_ROUNDS && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);
+        round++) {
       List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names), names);
       if (next.equals(rules)) {
         break;
@@ -87,6 +153,10 @@ public final class Blinding {
         rules,
         program.outputs(),
         program.directives());
+  }
+
+  private static long atomsIn(List<Rule> rules) {
+    return rules.stream().mapToLong(rule -> 1 + Literals.atoms(rule.body()).size()).sum();
   }
 
   static Rule unified(Rule rule) {
