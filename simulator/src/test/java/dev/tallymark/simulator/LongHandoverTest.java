@@ -4,7 +4,10 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
@@ -96,6 +99,26 @@ class LongHandoverTest {
     blinded.settle();
 
     assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("any v2", "r v2");
+  }
+
+  @Test
+  @KnownBug("a blinded value cannot be matched with an open one")
+  void orOneThatItCountsTheRowsOfATableFor() {
+    Schema schema = Language.schema(new Source("schema", RandomCases.BLINDED_SCHEMA)).orElseThrow();
+    String rules =
+        """
+        .decl o(p: symbol) .output o
+        o(p) :- pack{at: t, item: i, container: p, depot: "d001"},
+            n = count : { quota(i, _), move{parcel: p, at: u}, u = t + 5ms }.
+        """;
+    var source = new Source("p", rules);
+    var cut = new StartPoint(1, OptionalLong.empty(), RunScope.WHOLE.endingAt(17));
+    assertThat(CompiledProgram.compile(schema, 2, source, StartPoint.BEGINNING).value())
+        .isPresent();
+
+    assertThat(CompiledProgram.compile(schema, 2, source, cut).diagnostics())
+        .map(Diagnostic::message)
+        .noneMatch(message -> message.contains("cannot be matched"));
   }
 
   @Test
