@@ -28,5 +28,5 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 6. **The product, fixed:** [an answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md).
 7. [K25](k25-a-resumed-subscriber-can-get-a-repeat.md)'s two derivations, met at three nodes in turn. The check knew only the first stamp of a row.
 8. **The product, fixed:** [a replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md).
-9. **The product, open:** [a backup can lack facts that streamed](a-backup-can-lack-facts-that-streamed.md).
+9. **The product, fixed since:** [a backup can lack facts that streamed](a-backup-can-lack-facts-that-streamed.md).
 10. The simulator counted closes that a depot had made after its close ahead, which nobody had promised to save. Only the first of the three was traced.
