@@ -39,6 +39,7 @@ About one simulator seed in 600 had a program that was accepted alone, and could
 The planner gave up after splitting eight relations that mix constants with blinded values, and a handover copies each. And an output with parcels from one rule and depots from another had to be kept on the shards; `RuleSorts` now keeps such rules apart.
 `BlindedHandoverTest` and `LongHandoverTest` show the last two, and seed 144 the first. The cost is that planning a hostile replacement can take 40 s of a worker.
 Seed 2000633 was refused for its start alone. A rule equated a blinded variable with a constant, and once that test had moved to the depots, a lookup in a table had only the token. `Blinding` now tries again with the constant in its place, which `LongHandoverTest` shows. The simulator excuses no such refusal any more.
+That program now gets a plan, but the seed still fails: on a loaded machine it was in the analyzer when its 120 s ran out, and we have not found out why.
 A relative is still open, and was not attempted: a count that looks a blinded value up in a table is accepted alone, and refused once its run has a start and an end. `LongHandoverTest` pins it. With `-Dtallymark.replacing=100`, seeds 2010059 and 2010083 fail with that refusal.
 A resume over HTTP had three drafts for a run that was planned with more, and so kept the old look-back. It now has the same budget (`ReplannedHandoverTest`).
 
