@@ -16,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Decides what each point of a program waits for, or refuses the program. */
 public final class Analyzer {
@@ -26,11 +28,18 @@ public final class Analyzer {
   private final Set<String> beneathPoints;
   private final List<Analysis.Verdict> verdicts = new ArrayList<>();
 
+  /** Thresholds that must wait, although they could stream. */
+  private final Set<Literal.Point> keptWaiting = new HashSet<>();
+
   private Analyzer(Program written) {
+    this(written, Needs::of);
+  }
+
+  private Analyzer(Program written, Function<Program, Needs> needsOf) {
     // Needs must be derived from the very rules that are planned, or a point could be taken for
     // decided while its candidates still wait.
     program = UnifyEqualVariables.apply(written);
-    needs = Needs.of(program);
+    needs = needsOf.apply(program);
     points =
         program.rules().stream().flatMap(rule -> Literals.points(rule.body()).stream()).toList();
     beneathPoints = beneath(points);
@@ -53,8 +62,33 @@ public final class Analyzer {
    * For an accepted program that has been given a start or an end. Its guards can make a need seem
    * earlier than a tick, but it still gives only answers of that program.
    */
-  static Result<Analysis> analyzeGuarded(Program guarded) {
+  public static Result<Analysis> analyzeGuarded(Program guarded) {
     return new Analyzer(guarded).run(false);
+  }
+
+  /**
+   * For an accepted program whose rules are rewritten. Its guards and its look-back go by the first
+   * analysis, so each point keeps its wait, even where the new rules show that less would do.
+   */
+  public static Result<Analysis> analyzeRewritten(Analysis first, UnaryOperator<Program> rewrite) {
+    var origins = new PointOrigins(first.program());
+    var second =
+        new Analyzer(
+            rewrite.apply(origins.marked()),
+            program -> first.needs().carriedTo(program, origins.in(program)));
+    var waited = new HashSet<Literal.Point>();
+    first.points().stream()
+        .filter(Analysis.Waits.class::isInstance)
+        .forEach(verdict -> waited.add(verdict.point()));
+    origins
+        .in(second.program)
+        .forEach(
+            (point, origin) -> {
+              if (waited.contains(origin)) {
+                second.keptWaiting.add(point);
+              }
+            });
+    return second.run(false);
   }
 
   private Result<Analysis> run(boolean checksTicks) {
@@ -91,6 +125,7 @@ public final class Analyzer {
       if (needs.timeless(point)) {
         verdicts.add(new Analysis.Timeless(rule, point));
       } else if (threshold.isPresent()
+          && !keptWaiting.contains(point)
           && (feedingOutputs.contains(rule.head().relation()) || !beneathAnother(rule, point))) {
         verdicts.add(new Analysis.Streams(rule, threshold.get()));
         judge(rule, point.body(), false);

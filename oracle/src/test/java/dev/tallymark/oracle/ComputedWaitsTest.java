@@ -43,9 +43,52 @@ class ComputedWaitsTest {
         """);
   }
 
+  @Test
+  void aThirdRuleKeepsTheBoundThatTwoOthersShare() {
+    judge(
+        """
+        .decl limit(p: symbol, t: time, n: number, x: time)
+        limit(p, t, n, t + 1) :- scan{parcel: p, at: t, weight: n}.
+        limit(p, t, n, max(t + 1, t + 4 / n)) :- scan{parcel: p, at: t, weight: n}.
+        limit(p, t, n, max(t + 1, t + 4 / n)) :- scan{parcel: p, due: t, at: t, weight: n}.
+        out(p, t) :- scan{parcel: p, at: t, weight: n},
+                     !{ limit(p, t, n, x), move{at: u}, t - 3 < u, u <= x }.
+        """);
+  }
+
+  @Test
+  void tooManyWaitsAreMergedIntoOneThatHasAValue() {
+    var rules = new StringBuilder(".decl moved(p: symbol, t: time, n: number)\n");
+    for (int depot = 0; depot < 66; depot++) {
+      rules.append(
+          """
+          moved(p, t, n) :- scan{parcel: p, at: t, weight: n},
+                            move{depot: "d%03d", at: u}, t < u, u <= %s.
+          """
+              .formatted(depot, depot < 3 ? "t + 2" : "max(t + 2, t + 4 / n)"));
+    }
+    judge(rules + "out(p, t) :- scan{parcel: p, at: t, weight: n}, !moved(p, t, n).", 6);
+  }
+
+  @Test
+  void aWaitThatKeepsGrowingIsWidenedToOneThatHasAValue() {
+    judge(
+        """
+        .decl near(p: symbol, t: time, n: number)
+        near(p, t, n) :- scan{parcel: p, at: t, weight: n},
+                         move{at: u}, t < u, u <= t + 4 / n, u <= t + 6.
+        near(p, t, n - 1) :- near(p, t, n), n > -3, n < 5.
+        out(p, t) :- scan{parcel: p, at: t}, !near(p, t, 0).
+        """);
+  }
+
   private static void judge(String rules) {
+    judge(rules, 40);
+  }
+
+  private static void judge(String rules, int seeds) {
     int answers = 0;
-    for (int seed = 0; seed < 40; seed++) {
+    for (int seed = 0; seed < seeds; seed++) {
       Case subject = RandomCases.around(OUT + rules, seed);
       Layout layout = seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4);
       Plan plan = Judge.compile(subject, layout).orElseThrow();

@@ -22,6 +22,7 @@ import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Time;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
@@ -69,6 +70,39 @@ class SplitByTimeTest {
   void aGuardDoesNotChangeWhatAnAggregateWaitsFor() {
     check(RandomCases.extreme(1037), 1037);
     assertThat(failures).isEmpty();
+  }
+
+  /** Blinding splits the relation, and the part with the parcels has the shorter window. */
+  @Test
+  void aRewriteForBlindingDoesNotChangeWhatANegationWaitsFor() {
+    String program =
+        """
+        .decl limit(p: symbol, t: time, x: time)
+        limit(p, t, t + 1) :- move{parcel: p, at: t}.
+        limit(p, t, t + 6) :- quota(p, _), t = range(0, 2).
+        .decl out(p: symbol) .output out
+        out(p) :- scan{parcel: p, at: t}, !{ limit(q, t, x), pack{item: q, at: u}, t < u, u <= x }.
+        """;
+    for (long seed = 0; seed < 40; seed++) {
+      check(RandomCases.blinded(RandomCases.around(program, seed)), seed);
+    }
+    assertThat(failures.stream().limit(1)).isEmpty();
+  }
+
+  @Test
+  void aGuardAgreesWithAWaitThatLeavesSixtyFourBits() {
+    String program =
+        """
+        .decl out(t: time) .output out
+        out(t) :- scan{parcel: p, at: t, weight: n, due: x},
+                  !{ move{parcel: p, at: u}, t < u, u <= %s }.
+        """;
+    for (String end : List.of("t + n * 3", "x + 4", "t - n, u <= x - 4")) {
+      for (long seed = 0; seed < 25; seed++) {
+        check(RandomCases.extremeAround(program.formatted(end), seed), seed);
+      }
+    }
+    assertThat(failures.stream().limit(1)).isEmpty();
   }
 
   private void run(int usually, LongFunction<Case> cases) {

@@ -3,6 +3,7 @@ package dev.tallymark.oracle;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.oracle.random.IndirectNegations;
+import dev.tallymark.oracle.random.LayeredPrograms;
 import dev.tallymark.oracle.random.NearMisses;
 import dev.tallymark.oracle.random.OddPrograms;
 import dev.tallymark.oracle.random.RandomCases;
@@ -37,6 +38,11 @@ class UnusualProgramsTest {
   @Test
   void thatNearlyHaveAShapeWhichThePlannerLooksFor() {
     run(300, random -> NearMisses.of(usual(random), random));
+  }
+
+  @Test
+  void thatReadADerivedStreamOrLieBeneathAnotherNegation() {
+    run(100, random -> LayeredPrograms.of(usual(random), random));
   }
 
   private static String usual(SplittableRandom random) {

@@ -55,11 +55,19 @@ public final class Blinding {
     if (result.value().isPresent()) {
       return result;
     }
-    return Analyzer.analyze(rewritten(analysis.program()))
+    // The waits of the written rules may name a depot by a token, and then only the new ones do.
+    return checked(Analyzer.analyzeRewritten(analysis, Blinding::rewritten), fleet, planning)
+        .filter(plan -> plan.value().isPresent())
+        .or(() -> checked(Analyzer.analyzeGuarded(rewritten(analysis.program())), fleet, planning))
+        .orElse(result);
+  }
+
+  private static Optional<Result<Plan>> checked(
+      Result<Analysis> analysis, Layout.Fleet fleet, Planning planning) {
+    return analysis
         .value()
         .flatMap(pushed -> planning.plan(pushed, fleet).value())
-        .map(Blinding::markAndCheck)
-        .orElse(result);
+        .map(Blinding::markAndCheck);
   }
 
   private static Result<Plan> markAndCheck(Plan plan) {

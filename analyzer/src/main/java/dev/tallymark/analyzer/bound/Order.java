@@ -58,6 +58,7 @@ public final class Order {
       for (Linear other : b) {
         higher(one, other)
             .or(() -> higherLine(one, other))
+            .or(() -> higher(PartialCalls.total(one), PartialCalls.total(other)))
             .map(
                 bound ->
                     PartialCalls.haveValuesWith(List.of(bound), a)

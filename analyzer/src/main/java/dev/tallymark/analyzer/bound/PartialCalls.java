@@ -69,7 +69,8 @@ public final class PartialCalls {
     };
   }
 
-  private static boolean alwaysHasValue(Term.Call call) {
+  /** Whether the call has a value wherever its arguments have one. */
+  public static boolean alwaysHasValue(Term.Call call) {
     if (CalendarPeriods.areUsedBy(call)) {
       return true;
     }

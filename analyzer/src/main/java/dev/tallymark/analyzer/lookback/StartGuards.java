@@ -69,7 +69,7 @@ public final class StartGuards {
   }
 
   public static Program apply(Analysis analysis, long start) {
-    return new StartGuards(analysis, start).rewritten();
+    return PlainGuards.apply(new StartGuards(analysis, start).rewritten());
   }
 
   /** Whether each of its stamps is the clock of a fact, because it has no tick and never waits. */

@@ -51,6 +51,9 @@ public final class Needs {
   /** For each relation, over its {@link Columns}: what settles whether it holds a given tuple. */
   private final Map<String, Demands> summaries = new HashMap<>();
 
+  /** What some points must wait for, besides what their own bodies need. */
+  private final Map<Literal.Point, List<Demand>> inherited = new HashMap<>();
+
   /** A wait, and the stream or tick atom that it is for. */
   public record Reason(Wait waitFor, Literal.Atom source) {}
 
@@ -62,6 +65,23 @@ public final class Needs {
 
   public static Needs of(Program program) {
     return new Needs(program);
+  }
+
+  /**
+   * The needs of a rewritten program, in which no point waits for less than the one that it came
+   * from.
+   *
+   * @param origins for points of that program, a point of this one with the same outer variables
+   */
+  public Needs carriedTo(Program rewritten, Map<Literal.Point, Literal.Point> origins) {
+    var carried = new Needs(rewritten);
+    origins.forEach(
+        (point, origin) -> {
+          if (!carried.timeless(point)) {
+            carried.inherited.put(point, trimmed(origin));
+          }
+        });
+    return carried;
   }
 
   public Dependencies dependencies() {
@@ -94,16 +114,16 @@ public final class Needs {
 
   /** As {@link #need}, with the atom behind each wait. */
   public List<Reason> reasons(Literal.Point point) {
-    return reasons(point.body(), ordered(point.outer()), ranges().within(point));
+    return reasonsFor(trimmed(point), ordered(point.outer()));
   }
 
   /** As {@link #settle}, with the atom behind each wait. */
   public List<Reason> reasons(List<Literal> body, Set<Variable> known) {
-    return reasons(body, ordered(known), ranges().within(body));
+    return reasonsFor(trimmed(body, ordered(known), ranges().within(body)), ordered(known));
   }
 
-  private List<Reason> reasons(List<Literal> body, Set<Variable> ordered, ValueRanges ranges) {
-    return trimmed(body, ordered, ranges).stream()
+  private static List<Reason> reasonsFor(List<Demand> demands, Set<Variable> ordered) {
+    return demands.stream()
         .map(demand -> new Reason(demand.toWait(ordered), demand.source()))
         .toList();
   }
@@ -139,6 +159,17 @@ public final class Needs {
     return invariants;
   }
 
+  private List<Demand> trimmed(Literal.Point point) {
+    List<Demand> own = trimmed(point.body(), ordered(point.outer()), ranges().within(point));
+    if (inherited.isEmpty() || !inherited.containsKey(point)) {
+      return own;
+    }
+    var both = new Demands(ordered(point.outer()));
+    own.forEach(both::add);
+    inherited.get(point).forEach(both::add);
+    return both.list();
+  }
+
   private List<Demand> trimmed(List<Literal> body, Set<Variable> known, ValueRanges ranges) {
     var trimmed = new Demands(known);
     for (Demand demand : demands(body, known, ranges)) {
@@ -164,9 +195,7 @@ public final class Needs {
   private List<Demand> beneath(Literal literal, Names names) {
     if (literal instanceof Literal.Point point) {
       Substitution apart = names.keeping(point.outer());
-      return trimmed(point.body(), ordered(point.outer()), ranges().within(point)).stream()
-          .map(demand -> demand.substitute(apart))
-          .toList();
+      return trimmed(point).stream().map(demand -> demand.substitute(apart)).toList();
     }
     var atom = (Literal.Atom) literal;
     Relation relation = program.relation(atom.relation());

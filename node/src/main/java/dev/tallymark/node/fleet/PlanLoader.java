@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
@@ -107,15 +108,18 @@ final class PlanLoader {
               source,
               () ->
                   Language.check(genesis.schema(), source)
-                      .then(Analyzer::analyze)
-                      .then(
-                          it -> Result.of(EarlierPlanners.mayHaveErred(it, startPoint), List.of())))
+                      .then(written -> mayHaveErred(written, startPoint)))
           .value()
           .orElse(false);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the analyzer failed on {}", program.name(), bug);
       return false;
     }
+  }
+
+  private static Result<Boolean> mayHaveErred(Program written, StartPoint startPoint) {
+    return Analyzer.analyze(written)
+        .then(it -> Result.of(EarlierPlanners.mayHaveErred(written, it, startPoint), List.of()));
   }
 
   private static String firstError(Result<?> refused) {
