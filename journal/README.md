@@ -188,7 +188,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
-- [K25: a resumed subscriber can get a repeat (open)](k25-a-resumed-subscriber-can-get-a-repeat.md)
+- [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
 - [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
@@ -283,8 +283,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K34: depots ran a forged plan](k34-depots-ran-a-forged-plan.md): each now checks it by its own schema.
 - [K35: `waiting` named no depot while disclosure was stuck](k35-waiting-named-nobody-for-a-disclosure.md)
 - [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
+- [A finished `ingest --history` could not be run again](a-finished-history-could-not-be-run-again.md)
 - [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
 - [What the fixes cost in speed](what-the-fixes-cost.md)
+- [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)

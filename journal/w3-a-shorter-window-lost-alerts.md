@@ -33,6 +33,13 @@ After that time it is dropped, so its look-back no longer brings a 422 to a repl
 
 **Cost.** Rules that never wait can now be evaluated beside their successor too, for one window. If they read facts that have expired, the replacement gets a 422 that names them. A start point may hold those times, which an earlier build cannot read.
 
+## Good versions were refused
+
+About one simulator seed in 600 had a program that was accepted alone, and could not be planned beside its predecessor. The budget was too small for the guards and copies, and is now eight drafts for each part, up to forty.
+The planner gave up after splitting eight relations that mix constants with blinded values, and a handover copies each. And an output with parcels from one rule and depots from another had to be kept on the shards; `RuleSorts` now keeps such rules apart.
+`BlindedHandoverTest` and `LongHandoverTest` show the last two, and seed 144 the first. The cost is that planning a hostile replacement can take 40 s of a worker.
+Seed 2000633 is still refused, with a 422 that names the handover: its recursion matches a table's parcels with blinded ones inside a threshold. We did not find a plan for it.
+
 ## What cannot be fixed
 
 - **A row that says nothing of its time,** as in `seen(parcel)`. The new rules derive it from a fact of last year, and the old ones from a fact of next year. No running program needed the first fact, so it never left its depot (B6) and may have expired (R1).
@@ -48,7 +55,7 @@ One limit is left that could be lifted only at a cost without bound. Where nothi
   On real nodes, a change of priority two hours after a replacement lost 10 of 47 alerts under a `progress` that covered them, and it loses none now. The simulator had missed it, since it plans again through `PlanLoader`.
   The promise check once missed three such rows. Its record was not kept, but that scenario does resume programs and change their priority.
   Both ways now make the same plan, which `ReplannedHandoverTest` checks, also with a predecessor under a later schema. The cost is that such a run reads the old look-back again.
-- **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean.
+- **A row of the new version's own could bear the old, longer need.** `Handover.finalByTheStart` had already mended that, with no test. `VersionBoundariesTest` and a mutant now pin it, and the promise check's `restores` with seed 105 is clean. It has since [shown again](promise-check-after-the-fixes.md), in a program whose depots come from a table, so a part is open.
 - **To put an earlier text again got the 422 of a `restore`,** whose advice was to do just that. Such a text was always read under its old schema. It is now read under the newest if it is refused for that reason, and `ReplaceIT` shows it.
   One text can now stand for two revisions, so a resume and a `restore` go by the version's own revision, and no longer by its text.
 - Some 200 seeds of three versions in a row, with the last planned again, lost nothing. `HandoverTest` keeps 40. Of 1,300 pairs of other shapes, none was refused or gave a wrong row. One lost rows that the old rules derive from a fact after `T`, which is the limit above.

@@ -17,4 +17,4 @@ We attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md
 So did 150 seeds of the simulator that deployed them. Two blinded programs that compute `min(p, p)` or `max(c, i)` of parcels were accepted for one layout or start, and refused for another.
 
 **Cost.** A recursion whose waits keep growing and may have no value can now be refused as `unbounded-need`. `explain` may name a variable by another that it equals.
-A plan that an earlier build stored keeps its waits until the program is replaced or added again.
+A plan that an earlier build stored is [made again](w1-old-plans-kept-their-faults.md) after the upgrade.

@@ -27,7 +27,9 @@ import java.util.stream.Stream;
  * same inside {@link Functor#WRAPPING}, from which no need takes a bound either.
  */
 final class PlainGuards {
-  /** No clock is as far from 1970, and {@link #MOST_PARTS} of these stay well below {@link #FAR}. */
+  /**
+   * No clock is as far from 1970, and {@link #MOST_PARTS} of these stay well below {@link #FAR}.
+   */
   private static final long NEAR = 1L << 55;
 
   private static final long FAR = 1L << 61;

@@ -12,7 +12,6 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
@@ -72,9 +71,7 @@ final class PlanLoader {
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
     try {
-      // A start makes a program costlier to plan than the draft that was accepted.
-      long steps = (startPoint.equals(StartPoint.BEGINNING) ? 1 : 3) * CompileBudget.STEPS;
-      return new CompileBudget(steps * (1 + startPoint.scope().predecessors().size()), () -> {})
+      return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
@@ -89,8 +86,7 @@ final class PlanLoader {
   /** Whether the stored plan is not this build's, for a run that earlier builds could get wrong. */
   boolean isOutdated() {
     StartPoint stored = program.startPoint();
-    // Only a build with the mended planner takes over from predecessors.
-    if (program.options().plan().isEmpty() || !stored.scope().predecessors().isEmpty()) {
+    if (program.options().plan().isEmpty()) {
       return false;
     }
     var ending =
@@ -108,18 +104,20 @@ final class PlanLoader {
               source,
               () ->
                   Language.check(genesis.schema(), source)
-                      .then(written -> mayHaveErred(written, startPoint)))
+                      .then(
+                          written ->
+                              Analyzer.analyze(written)
+                                  .then(
+                                      it ->
+                                          Result.of(
+                                              EarlierPlanners.mayHaveErred(written, it, startPoint),
+                                              List.of()))))
           .value()
           .orElse(false);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the analyzer failed on {}", program.name(), bug);
       return false;
     }
-  }
-
-  private static Result<Boolean> mayHaveErred(Program written, StartPoint startPoint) {
-    return Analyzer.analyze(written)
-        .then(it -> Result.of(EarlierPlanners.mayHaveErred(written, it, startPoint), List.of()));
   }
 
   private static String firstError(Result<?> refused) {

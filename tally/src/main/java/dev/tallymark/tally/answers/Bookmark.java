@@ -10,12 +10,14 @@ import java.util.stream.Stream;
 
 /**
  * What a subscriber has: every answer stamped {@code through} or earlier, which any node can use,
- * and the first {@code position} of one answer log, which only the node that keeps that log can.
+ * and the first {@code position} of one answer log, which the node that keeps that log can, and any
+ * whose log begins with the same rows.
  *
  * @param fresh how many of those came since its last progress
  * @param ahead the digests of some more that it has, which are stamped {@code latest} or earlier
  * @param fleet the identity of the fleet that made it. The cursors of earlier builds have none.
  * @param elsewhere its places in other nodes' logs, the latest last
+ * @param sum of those first rows, as {@link AnswerLog#sumOfFirst} gives it
  */
 record Bookmark(
     long program,
@@ -26,11 +28,32 @@ record Bookmark(
     List<Long> ahead,
     long latest,
     OptionalLong fleet,
-    List<Place> elsewhere) {
+    List<Place> elsewhere,
+    long sum) {
   /** It has the first {@code position} answers of that log. */
   record Place(long log, long position, long fresh) {}
 
   private static final int MAX_ELSEWHERE = 8;
+
+  Bookmark(
+      long program,
+      long log,
+      long position,
+      long fresh,
+      long through,
+      List<Long> ahead,
+      long latest,
+      OptionalLong fleet,
+      List<Place> elsewhere) {
+    this(program, log, position, fresh, through, ahead, latest, fleet, elsewhere, AnswerLog.NO_SUM);
+  }
+
+  /** Its latest place, if this log begins with the same rows as the one that it had that in. */
+  Optional<Place> likePlaceIn(AnswerLog here) {
+    return sum != AnswerLog.NO_SUM && sum == here.sumOfFirst(position)
+        ? Optional.of(new Place(here.name(), position, fresh))
+        : Optional.empty();
+  }
 
   Optional<Place> placeIn(long name) {
     return places().filter(place -> place.log == name).findFirst();
@@ -54,8 +77,9 @@ record Bookmark(
         new Out().natural(program).fixed(log).natural(position).natural(fresh).signed(through);
     out.list(ahead, (digest, o) -> o.fixed(digest)).signed(ahead.isEmpty() ? 0 : latest);
     fleet.ifPresent(out::natural);
-    if (fleet.isPresent() && !elsewhere.isEmpty()) {
+    if (fleet.isPresent()) {
       out.list(elsewhere, (one, o) -> o.fixed(one.log).natural(one.position).natural(one.fresh));
+      out.fixed(sum);
     }
     return Token.of(out);
   }
@@ -81,6 +105,7 @@ record Bookmark(
         ahead,
         ahead.isEmpty() ? Time.NEVER : latest,
         in.hasMore() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
-        in.hasMore() ? in.list(_ -> new Place(in.fixed(), in.natural(), in.natural())) : List.of());
+        in.hasMore() ? in.list(_ -> new Place(in.fixed(), in.natural(), in.natural())) : List.of(),
+        in.hasMore() ? in.fixed() : AnswerLog.NO_SUM);
   }
 }
