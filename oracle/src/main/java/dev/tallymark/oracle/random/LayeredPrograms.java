@@ -100,7 +100,8 @@ public final class LayeredPrograms {
   }
 
   private String withView(String program) {
-    List<Shape> read = World.STREAMS.stream().filter(s -> program.contains(s.name() + "{")).toList();
+    List<Shape> read =
+        World.STREAMS.stream().filter(s -> program.contains(s.name() + "{")).toList();
     if (read.isEmpty()) {
       return program;
     }
@@ -138,7 +139,8 @@ public final class LayeredPrograms {
       name = name.isEmpty() ? "c" + arguments.size() : name;
       arguments.add(name);
       if (column.type() == Type.TIME) {
-        tests.append(chance.of(", @ = t", ", @ <= t", ", t - 3 < @, @ <= t + 1").replace("@", name));
+        tests.append(
+            chance.of(", @ = t", ", @ <= t", ", t - 3 < @, @ <= t + 1").replace("@", name));
       }
     }
     atom = "%s(%s)%s".formatted(relation.name(), String.join(", ", arguments), tests);
@@ -170,7 +172,12 @@ public final class LayeredPrograms {
       case "C" -> chance.of("= 0", "< 2", ">= 1", ">= 2", "= 1");
       case "F" ->
           chance.of(
-              "p != \"a\"", "p < \"c\"", "quota(p, _)", "!quota(p, _)", "strlen(p) = 1", "p = \"b\"");
+              "p != \"a\"",
+              "p < \"c\"",
+              "quota(p, _)",
+              "!quota(p, _)",
+              "strlen(p) = 1",
+              "p = \"b\"");
       case "G" ->
           chance.of(
               "e = d",
