@@ -90,6 +90,21 @@ class SplitByTimeTest {
   }
 
   @Test
+  void anOutputMayHoldAConstantBesideParcelsAndOpenValues() {
+    String program =
+        """
+        .decl out(name: symbol) .output out
+        out("header").
+        out(p) :- move{parcel: p, at: t}, !{ move{parcel: p, at: u}, t < u, u < t + 2 }.
+        out(d) :- move{depot: d, at: t}, !{ pack{at: u}, t < u, u < t + 2 }.
+        """;
+    for (long seed = 0; seed < 10; seed++) {
+      check(RandomCases.blinded(RandomCases.around(program, seed)), seed);
+    }
+    assertThat(failures.stream().limit(1)).isEmpty();
+  }
+
+  @Test
   void aGuardAgreesWithAWaitThatLeavesSixtyFourBits() {
     String program =
         """

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Points;
@@ -102,7 +103,8 @@ public final class StartGuards {
     for (String output : guarded) {
       declare(relations, program.relation(output), WHOLE);
       names.put(output, output + WHOLE);
-      if (!withTimelessPart.contains(output)) {
+      // Only an output may mix tokens with open values, so it is no copy unless it must be.
+      if (!withTimelessPart.contains(output) || !isRead(output + LATER, rules)) {
         relations.remove(output + LATER);
         names.put(output + LATER, output);
       }
@@ -110,7 +112,9 @@ public final class StartGuards {
     rules.replaceAll(rule -> ScopedProgram.renamed(rule, names));
     for (String output : guarded) {
       if (withTimelessPart.contains(output)) {
-        rules.add(ScopedProgram.copy(program.relation(output), output + LATER));
+        if (!names.containsKey(output + LATER)) {
+          rules.add(ScopedProgram.copy(program.relation(output), output + LATER));
+        }
         rules.add(ScopedProgram.copy(program.relation(output), output + TIMELESS));
       }
     }
@@ -256,6 +260,12 @@ public final class StartGuards {
       }
     }
     return Optional.of(List.copyOf(timeless));
+  }
+
+  private static boolean isRead(String relation, List<Rule> rules) {
+    return rules.stream()
+        .flatMap(rule -> Literals.atoms(rule.body()).stream())
+        .anyMatch(atom -> atom.relation().equals(relation));
   }
 
   private static void declare(Map<String, Relation> relations, Relation model, String suffix) {
