@@ -13,6 +13,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LinkText;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -47,8 +48,20 @@ class LostSiteEdgesTest {
   }
 
   @Test
-  @KnownBug("a site whose backup lacks the fact of an answer")
   void aBackupThatLacksAFactWhichStreamedAheadOfItsSealIsFoundOut() {
+    expectOldCopyAfter(() -> {});
+  }
+
+  @Test
+  void soItIsIfEveryTallyNodeLosesPowerAsTheAnswerComes() {
+    expectOldCopyAfter(
+        () -> {
+          List.of("t0", "t1").forEach(node -> fleet.tally(node).powerCut());
+          List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+        });
+  }
+
+  private void expectOldCopyAfter(Runnable fault) {
     fleet.close(HOUR, "d000", "d001", "d002");
     fleet.settle();
     var items = new TreeMap<>(fleet.member("d002-b").disk().copy().items());
@@ -58,6 +71,7 @@ class LostSiteEdgesTest {
     assertThat(admin.rowsAt("t0", program)).containsExactly("streamed v1");
 
     site("d002").forEach(node -> fleet.member(node).wipe());
+    fault.run();
     mend.run();
     for (Batch.Edit edit : SiteBackup.restoring(items::get).edits()) {
       items.put(((Batch.Put) edit).key(), ((Batch.Put) edit).value());

@@ -584,6 +584,7 @@ public final class Twin {
     }
     saveClosesAhead();
     savings.trim(evaluations.version());
+    budgets.endDelaysOfRestored();
     diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
     if (!checkpoints.isUnderWay()) {
       diskRoom.lookAtState();
@@ -640,6 +641,7 @@ public final class Twin {
   private final class Places implements Checkpoints.Places {
     @Override
     public void writeGiven(Out out) {
+      frontier.furthest().save();
       frontier.write(out);
       inbox.write(out);
       savings.begin(out.toBytes(), fence.state(), isWhole());
