@@ -198,6 +198,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
 - [Waits that were too short](waits-that-were-too-short.md)
+- [Blinding shortened a wait](blinding-shortened-a-wait.md)
+- [A guard halted old depots](a-guard-halted-old-depots.md)
+- [B7: two waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)

@@ -21,7 +21,7 @@ So a row with derivations on both sides of the start was given or not by the ord
 - The guards count towards the limits on planning, so a program near those limits can be refused with a `start`.
 - Answers that were final at `start` no longer come at all. Some used to.
 - A twin that catches up costs each node a look-up for each old answer.
-- A plan that an earlier build stored has no guards. It is [made again](w1-old-plans-kept-their-faults.md) after the upgrade. Plans may now name the functor `WAIT_TIME`, which an earlier build cannot read.
+- A plan that an earlier build stored has no guards. It is [made again](w1-old-plans-kept-their-faults.md) after the upgrade. Plans may now name the functor `WAIT_TIME`, which an earlier build cannot read. [Usual programs do not.](a-guard-halted-old-depots.md)
 
 ## Attempts to break it
 

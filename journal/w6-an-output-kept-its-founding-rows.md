@@ -12,4 +12,5 @@
 
 ## Attempts to break it
 
-The 30 seeds that [attacked W7](w7-a-constant-cycle-was-derived-late.md) had a static relation as an output in an eighth of their programs, and passed. No more was tried.
+The 30 seeds that [attacked W7](w7-a-constant-cycle-was-derived-late.md) had a static relation as an output in an eighth of their programs, and passed.
+So did 1,000 blinded programs that output both static relations under later tables, with other founding rows at hand, and with an end, a start or a predecessor.

@@ -18,3 +18,13 @@ So did 150 seeds of the simulator that deployed them. Two blinded programs that 
 
 **Cost.** A recursion whose waits keep growing and may have no value can now be refused as `unbounded-need`. `explain` may name a variable by another that it equals.
 A plan that an earlier build stored is [made again](w1-old-plans-kept-their-faults.md) after the upgrade.
+
+## Attempts to break it
+
+- We read the passes that rewrite rules after needs are derived, and found one more relative: [blinding shortened a wait](blinding-shortened-a-wait.md).
+- **A needless refusal.** A bound that had been given a value could not be compared with the next rule's. So three rules, or more than 64 waits, were refused as `unbounded-need` where two passed. `ComputedWaitsTest` has both, and a recursion that is widened.
+- **Another.** With a `start`, an output that holds a constant, parcels and open values in one column was refused as `blinded-mixed`. `SplitByTimeTest` has it. A rarer shape is still refused, and `BlindedStartTest` marks it `@KnownBug`.
+- `LayeredPrograms` puts a derived relation in the place of a stream, and a negation or an aggregate above the output. About 4,000 of its programs kept every promise, a third of them blinded and most also with an end.
+  The oracle fails on a few aggregates of an outer variable, and once read a name in a negated atom otherwise than the compiler, which takes it for the witness of a `min`.
+- The needs and refusals of about 180 programs from the examples, the documents and the benchmark are those of commit 08e68a77, with and without a start.
+- The changes to `LookBackTest`, `SchemaGrowthTest`, `UndefinedResultsTest` and the oracle only add to what is checked.
