@@ -11,4 +11,4 @@ They were true, but a run with a `start` dropped rows that its guards had let th
 
 **Cost.** A program that blinding refuses is planned once more before it is refused.
 
-**What is left.** If the old need would name a depot by a token, or the rewrite merges a point's outer variables, only the new need holds, as before. We know no program whose wait changes then.
+**What is left.** If the old need would name a depot by a token, or the rewrite merges a point's outer variables or puts constants for blinded ones, only the new need holds, as before. We know no program whose wait changes then.

@@ -8,7 +8,7 @@ No run showed a lost fact, or an answer that was false, early or withdrawn.
 | finding | in | state |
 | --- | --- | --- |
 | A tally node that was cut off gave an older `expired_through` than the others had given (R4, P2). An earlier record has a stale list of versions, which the judge now names as such | the product | such reads get 503 since 40081f42 |
-| After a replacement shortens a window, a row that the new rules make final after its time can bear the old, longer need (B7). The row is right, and no `progress` passed it | the product | **open,** with no scripted test. It was in `left_region`, whose depots come from a table, on a build that had the earlier fix |
+| After a replacement shortens a window, a row that the new rules make final after its time can bear the old, longer need (B7). The row is right, and no `progress` passed it | the product | fixed: a resumed run took over its own rows. See [W3](w3-a-shorter-window-lost-alerts.md#attempts-to-break-it) |
 | `ingest --history`, run again after a load that had ended, exits with 1 and says that the history would be late. Nothing is harmed | the product | mended in d316398c |
 | A subscriber that reconnects more often than it takes to read the answers between two `progress` events never advanced. No promise says that it does | the product | a cursor keeps its places at other nodes since ce230347, but each node may still repeat such a stretch once |
 
@@ -100,7 +100,7 @@ The slow subscription to a short-lived program hid a bug of the product. On 1889
 | 1889762b, with the fixes of the next few minutes | 701 | `small-limits` | passed, with 171,120 answers |
 | 1889762b | 702 | `versions` | **failed:** once, a node that was cut off served the earlier holder of a name |
 | 1889762b | 702 | `limits`, `history` | no finding then. Today's judge fails `history`, rightly: that build refused the finished load |
-| d8b8601f | 703 | `history`, `upgrade` from 08e68a77, `restores`, `write-off`, `retention` | no finding |
+| d8b8601f | 703 | `history`, `upgrade` from 08e68a77, `restores`, `write-off`, `retention`, `disks`, `secure`, `moves`, `clocks`, `dates` | no finding |
 | d8b8601f | 703 | `wall` | **failed,** on a fault of the check, which follows |
 
 In `wall`, a window was shortened 3 s before the end. Three rows fell between the two versions, and became final 1 to 2,000 ms after the `progress` at which the last reader of t0 left. The wall clock went on, later readers got them, and the judge missed them at t0.
