@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Points;
