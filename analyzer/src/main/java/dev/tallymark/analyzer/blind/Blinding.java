@@ -75,7 +75,12 @@ public final class Blinding {
     if (result.value().isPresent()) {
       return result;
     }
-    Result<Plan> pushed = planRewritten(analysis.program(), fleet, planning).orElse(result);
+    // The waits of the written rules may name a depot by a token, and then only the new ones do.
+    Result<Plan> pushed =
+        checked(Analyzer.analyzeRewritten(analysis, Blinding::rewritten), fleet, planning)
+            .filter(plan -> plan.value().isPresent())
+            .or(() -> planRewritten(analysis.program(), fleet, planning))
+            .orElse(result);
     if (pushed.value().isPresent()) {
       return pushed;
     }
@@ -89,7 +94,12 @@ public final class Blinding {
 
   private static Optional<Result<Plan>> planRewritten(
       Program program, Layout.Fleet fleet, Planning planning) {
-    return Analyzer.analyze(rewritten(program))
+    return checked(Analyzer.analyzeGuarded(rewritten(program)), fleet, planning);
+  }
+
+  private static Optional<Result<Plan>> checked(
+      Result<Analysis> analysis, Layout.Fleet fleet, Planning planning) {
+    return analysis
         .value()
         .flatMap(pushed -> planning.plan(pushed, fleet).value())
         .map(Blinding::markAndCheck);

@@ -40,6 +40,11 @@ public final class EarlierPlanners {
         terms.add(comparison.right());
       } else if (literal instanceof Literal.Atom atom) {
         terms.addAll(atom.arguments());
+      } else if (literal instanceof Literal.Range range) {
+        terms.add(range.from());
+        terms.add(range.to());
+      } else if (literal instanceof Literal.Aggregate aggregate) {
+        aggregate.target().ifPresent(terms::add);
       }
     }
     return terms.stream().anyMatch(EarlierPlanners::mayHaveNoValue);

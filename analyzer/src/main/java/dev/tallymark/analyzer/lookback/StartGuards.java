@@ -69,7 +69,7 @@ public final class StartGuards {
   }
 
   public static Program apply(Analysis analysis, long start) {
-    return new StartGuards(analysis, start).rewritten();
+    return PlainGuards.apply(new StartGuards(analysis, start).rewritten());
   }
 
   /** Whether each of its stamps is the clock of a fact, because it has no tick and never waits. */
@@ -102,7 +102,8 @@ public final class StartGuards {
     for (String output : guarded) {
       declare(relations, program.relation(output), WHOLE);
       names.put(output, output + WHOLE);
-      if (!withTimelessPart.contains(output)) {
+      // Only an output may mix tokens with open values, so it is no copy unless it must be.
+      if (!withTimelessPart.contains(output) || !isRead(output + LATER, rules)) {
         relations.remove(output + LATER);
         names.put(output + LATER, output);
       }
@@ -110,7 +111,9 @@ public final class StartGuards {
     rules.replaceAll(rule -> ScopedProgram.renamed(rule, names));
     for (String output : guarded) {
       if (withTimelessPart.contains(output)) {
-        rules.add(ScopedProgram.copy(program.relation(output), output + LATER));
+        if (!names.containsKey(output + LATER)) {
+          rules.add(ScopedProgram.copy(program.relation(output), output + LATER));
+        }
         rules.add(ScopedProgram.copy(program.relation(output), output + TIMELESS));
       }
     }
@@ -256,6 +259,12 @@ public final class StartGuards {
       }
     }
     return Optional.of(List.copyOf(timeless));
+  }
+
+  private static boolean isRead(String relation, List<Rule> rules) {
+    return rules.stream()
+        .flatMap(rule -> Literals.atoms(rule.body()).stream())
+        .anyMatch(atom -> atom.relation().equals(relation));
   }
 
   private static void declare(Map<String, Relation> relations, Relation model, String suffix) {
