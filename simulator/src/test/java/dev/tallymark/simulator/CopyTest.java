@@ -281,7 +281,7 @@ class CopyTest {
   @Test
   void aMoveDoesNotWaitOutTheRestAfterASlowCheckpoint() {
     // Rests end on multiples of their length, so one that starts at the wrong time is short.
-    for (int phase = 0; phase < 160_000; phase += 40_000) {
+    for (int phase = 0; phase < 160_000; phase += 5_000) {
       var fleet = new ScriptedFleet(2, 3, 1);
       oneAnswerAndOnePending(fleet);
       fleet.world.run(phase);
@@ -296,7 +296,8 @@ class CopyTest {
       fleet.tally("t2").disk().stallWrites(0);
       assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t2", "t1", "t0"));
       mend.run();
-      fleet.world.run(SAVED);
+      // One slow step earns a rest of two periods at most, so only one period may pass.
+      fleet.world.run(13_000);
 
       assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t2", "t1"));
     }
