@@ -110,3 +110,12 @@ It now demands such a row of each last reader whose `progress` covers it. The sa
 
 Every scenario demands things within seconds of real time. `splits` has no fault but a cut, is among the shortest, and still failed under load in its one run.
 To show that a scenario fails less than once in a hundred takes some 300 runs under load, which we did not make. A single such failure would refuse a good commit.
+
+## The last runs
+
+| build | seed | check | result |
+| --- | --- | --- | --- |
+| 02fc6616 | 704 | the promise check's `memory` and `connectors`; power cuts, the differential comparison, and `splits` | passed |
+| 34d5483c, which has the last fix | 711 | the promise check's `versions`, `retention`, `wall`, `restores`, `write-off`, `upgrade`, `disks` and `clocks` | no finding. The other seven scenarios were not run |
+
+The check now reports [a node that serves the earlier holder of a name](p2-a-stale-node-described-programs.md). That bug is open, so a run that meets it exits with 1. These did not.

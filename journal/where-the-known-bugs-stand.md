@@ -70,7 +70,8 @@ A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. A
 | M4 | [fixed in part](m4-the-simulators-excuses.md). CI still runs none of `checks/run.py` | none | none | none |
 | M5 | [a cause is fixed](m5-heavy-programs-held-up-light-ones.md). The standstill of two minutes was not reproduced | none | none | none |
 
-N7's reproduction showed nothing at 296679a9, since [D6's fix](d6-one-wrong-year-expired-the-facts-of-others.md) had put each step of expiry off. That is mended.
+N7's reproduction showed nothing at 296679a9, since [D6's fix](d6-one-wrong-year-expired-the-facts-of-others.md) had put each step of expiry off. That is mended in part.
+A fourth run, at c1800f11 with a load of 60 to 120 on 32 cores, was not complete when this was written: 117 had held, none was broken, and N7's again showed nothing, since no fact expired within its five seconds.
 
 Eleven reproductions also ran at 062ae31f with other sizes or delays. Ten held. The other could not set itself up, since a depot of 128 MiB refused its 10 MB of facts in one call with 413.
 
@@ -83,8 +84,10 @@ and [a backup that passed although it lacked streamed facts](a-backup-can-lack-f
 
 - **Attacks.** Each journal entry says what somebody other than its author tried. Many fixes were only read, among them W13, D13, N3, N9, N10, N15, N16, N18, K30, M5 and X8. Nobody has attacked the fixes that the last attacks led to.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
-- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 10,000 new seeds of the 50,000 that we want. [The checks from outside](promise-check-after-the-fixes.md) have not had five new seeds on the last code.
+- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 10,000 new seeds of the 50,000 that we want. [The checks from outside](promise-check-after-the-fixes.md) have had one new seed of five on the last code.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
+
+These changes to checks still need a second reader: `nothing_withdrawn` in the promise check's judge, the shorter wait in `CopyTest.aMoveDoesNotWaitOutTheRestAfterASlowCheckpoint`, and the mutants that were given other tests.
 
 Two new tests had replaced older ones of the same name, `IsolationTest` and `OldCopyIT`. Both are back, unchanged. Two known-bug tests had been eased so that they passed, and are back as they were, still marked.
 The changes to `PrivateWireTest`, `SortedHistoryTest`, `DamagedDirectoryTest` and the simulator's check of `waiting` were read by a second person, and are as strict. The first now leaves out the digest of the log in tuples, as it did in seals.
