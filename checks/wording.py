@@ -161,8 +161,11 @@ def reasons(t):
         until(lambda: s.progress >= closed, 30)
         columns = next((list(data["row"]) for kind, _, data in s.events if kind == "answer"), None)
         rows, shape = model.answers(s.name), s.name.split(".")[0]
-        final = {row for row, ways in rows.items() if min(map(final_at, ways)) <= closed}
-        for row in random.Random(t.seed).sample(sorted(final), min(2, len(final))) + sorted(set(rows) - final)[:1] if columns else ():
+        covered = {row for row, ways in rows.items() if min(map(final_at, ways)) <= closed}
+        # A row is final once its needs are closed, even if it follows from a later fact.
+        final = {row for row, ways in rows.items() if any(all(need[1] <= closed for need in needs) for _, needs in ways)}
+        sample = random.Random(t.seed).sample(sorted(covered), min(2, len(covered))) + sorted(final - covered)[:1] + sorted(set(rows) - final)[:1]
+        for row in sample if columns else ():
             other = (*row[:-1], row[-1] + (1 if isinstance(row[-1], int) else "x"))
             for asked in (dict(zip(columns, row)), dict(zip(columns, other)), dict(zip(columns[:-1] or columns, row))):
                 reply = change(t, "POST", f"/v1/programs/{s.name}/why", {"relation": RELATION.get(shape, shape), "row": asked})

@@ -7,8 +7,10 @@ import socket
 import time
 from urllib.parse import urlsplit
 
+import clients
 import model
 from fleet import now
+from staff import query
 
 YEAR_2099 = 4_070_908_800_000
 QUIET_PROGRAM = '.decl out(at: time)\n.output out\nout(t) :- scan{at: t, route: "nowhere"}.\n'
@@ -127,6 +129,41 @@ def err(run):
             run.call("mistake", rng.choice(run.fleet.site(depot) if at_depot else run.fleet.tallies), *call, mistake=mistake)
 
 
+def repeat_calls(run):
+    """Adds, replaces and removes a program, makes each call twice, and then tries what is left of it."""
+    rng, staff, tallies = run.random("repeats"), run.staff, lambda: run.fleet.tallies
+    for number in itertools.count():
+        if not staff.pause(rng, 0.5, 1.5):
+            return
+        name = f"twice{number}"
+        program, path = f"{name}#1", f"/v1/programs/{name}"
+        texts = [model.source("missing", k, next(staff.serials)) for k in (3000, 5000)]
+        options = {"priority": "background", "since": max(1, run.clock() - 20000)}
+        run.insist("deploy", tallies(), "PUT", path + query(**options), texts[0], token=run.fleet.cluster["analyst_token"], program=program, source=texts[0], query=options)
+        for what, text in zip(("the same program", "another program"), texts):
+            run.insist("repeated", tallies(), "PUT", path + query(**options), text, what=what)
+        subscriber = clients.Subscriber(run, program, "roamer")
+        thread = run.spawn(subscriber.roam)
+        time.sleep(2)
+        before = run.insist("shown", tallies(), "GET", path).json
+        start = run.clock() + rng.choice((1500, 3000))
+        replaced = [run.insist("replace", tallies(), "PUT", path + query(replace="true", start=start), texts[1], program=program, source=texts[1], start=start)
+                    for _ in range(2)]
+        if replaced[0].status == 200:
+            after = run.insist("shown", tallies(), "GET", path).json
+            run.record.note("replaced twice", again=replaced[1].status, versions=[reply.json.get("version") for reply in replaced],
+                            kept=[[shown.get(key) for key in ("author", "priority", "since")] for shown in (before, after)])
+        time.sleep(3)
+        subscriber.stopped.set()
+        thread.join()
+        staff.remove(program)
+        for seal in [seal for holder, seal in run.seals if holder == program][:1]:
+            run.call("repeated", rng.choice(tallies()), "GET", f"/v1/seals/{seal}", what="a removed program's seal")
+        run.call("repeated", rng.choice(tallies()), "GET", path + "/rows", what="a removed program's rows")
+        if subscriber.cursor:
+            run.call("repeated", rng.choice(tallies()), "GET", f"/v1/programs/alert/rows?after={subscriber.cursor}", what="another program's cursor")
+
+
 def wide_row(rng, reads_facts):
     """One long symbol in many columns."""
     columns = rng.choice((20, 200))
@@ -177,7 +214,7 @@ def leave_replies_unread(fleet, node):
 
 
 def try_a_draft(run, rng):
-    shape = rng.choice([shape for shape in model.SHAPES.values() if not shape.tables and not shape.revision])
+    shape = rng.choice([shape for shape in run.shapes if not shape.tables and not shape.revision])
     k, begin, facts = rng.choice(shape.choices), run.begin + rng.randrange(60000), {"scan": [], "dispatch": [], "customs": []}
     for stream, fact in itertools.chain(*run.facts.values()):
         if stream in facts and begin <= fact.at < begin + 5000 and not fact.parcel.startswith("GHOST"):

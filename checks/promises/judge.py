@@ -1,10 +1,13 @@
 """Holds a history against the promises, by their ids in docs/promises.md. It reads only the record."""
 import bisect
+import operator
 from collections import Counter, defaultdict
 from math import inf
 
 import model
 from history import LEAVES_A_NODE_WORKING, Timeline, time_or
+
+COMPARISONS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 
 
 class Verdict:
@@ -38,7 +41,7 @@ class Judge:
             self.connections[connection["program"]].append(connection)
 
     def run(self):
-        for check in (self.replies_to_scanners, self.audits, self.starts, self.replacements, self.lists_of_versions, self.tables, self.lists_of_tables, self.refusals, self.final_catalog,
+        for check in (self.replies_to_scanners, self.audits, self.counts, self.starts, self.replacements, self.lists_of_versions, self.tables, self.lists_of_tables, self.refusals, self.final_catalog,
                       self.questions, self.explanations, self.silences, self.healing, self.privacy):
             check()
         for program in self.history.programs.values():
@@ -107,6 +110,17 @@ class Judge:
             self.expect(not lost_too_soon, "B1 F1 F6" + " R1" * bool(history.setting["retain"]) + self.fed_by(audit["depot"]), "an acknowledged fact is gone", *where, lost_too_soon)
             strangers = [fact for fact, count in held.items() if count > 1 or fact not in acked]
             self.expect(not strangers, "F3 F4 F5 F6" + self.fed_by(audit["depot"]), "a depot holds a fact twice, or one that it refused", *where, strangers[:3])
+
+    def counts(self):
+        history = self.history
+        for count in self.of["count"]:
+            depot, reply, where = count["depot"], count["reply"], (self.at(count), count["node"], count["reply"])
+            closed = time_or(reply["closed"], -inf)
+            confirmed = max((through for through, when in history.closes_confirmed[depot, "scan"] if when < count["sent"]), default=-inf)
+            self.expect(closed >= confirmed, "B8 F1 F7", "a close that was confirmed has gone back", *where, confirmed)
+            if closed >= count["through"] >= time_or(reply.get("expired_through"), -inf):
+                true = bisect.bisect_right(history.clocks[depot, "scan"], count["through"])
+                self.expect(reply["held"] + reply["expired"] == true, "F6", "a depot's count is not that of its acknowledged facts", *where, true)
 
     def fed_by(self, depot):
         """The promise of the connector or command that feeds the depot, if one does."""
@@ -203,9 +217,19 @@ class Judge:
 
     def pages(self, program, pages):
         have, expired = set(map(program.row, pages["rows"])), time_or(pages["expired_through"], -inf)
+        conditions = pages.get("conditions", ())
+
+        def is_wanted(row):
+            return all(COMPARISONS[sign](row[program.columns.index(column)], value) for column, sign, value in conditions)
+
         lacking = [row for stamp, row in program.timeline.owed
-                   if expired < stamp <= time_or(pages["through"], -inf) and row not in have and self.is_owed(program, row, pages)]
-        self.expect(not lacking, "A11", "the pages of /rows lack an answer", program.name, lacking[:3])
+                   if expired < stamp <= time_or(pages["through"], -inf) and row not in have and is_wanted(row) and self.is_owed(program, row, pages)]
+        self.expect(not lacking, "A11", "the pages of /rows lack an answer", program.name, conditions, lacking[:3])
+        self.expect(all(map(is_wanted, have)), "A11", "a page has a row that its conditions rule out", program.name, conditions)
+        # The rows that subscribers got have been judged with their labels.
+        streamed = {program.row(event["row"]) for connection in self.connections[program.name] for event in connection["events"] if event["kind"] == "answer"}
+        false = [row for row in have - streamed if not program.timeline.derivations(row) and not program.timeline.handed_to(row, -inf, inf)]
+        self.expect(not false, "B2 A11", "a page has a false answer", program.name, false[:3])
 
     def is_owed(self, program, row, progress):
         """Only a write-off can release the fleet from an answer."""
@@ -218,9 +242,10 @@ class Judge:
             if version:
                 stamps = [found.stamp for found in self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, ())]
                 first = min((time_or(stamp, version.after + 1) for stamp in stamps), default=inf)
-                # A row that falls between two versions is final at the earlier one's time. Under a wall clock, this reader may have left before that.
-                handed = program.timeline.handed_to(row, version.after, version.through) if first <= version.after and self.history.wall else ()
-                if expired < first <= self.end and not (handed and progress < min(found.stamp for found in handed)):
+                # A row that falls between two versions is final, and expires, by the earlier one's time.
+                handed = program.timeline.handed_to(row, version.after, version.through) if first <= version.after else ()
+                first = min((found.stamp for found in handed), default=first)
+                if expired < first <= progress:
                     (optional if first <= version.after else gone).append((row, "version", delivered[row]["version"], self.at(delivered[row])))
         self.expect(not gone, "B3 B4 A5", "an answer that was delivered is not at a node in the end" + self.aftermath(program), *where, len(gone), gone[:3])
         self.expect(not optional, "B2 A5", "an answer that also follows from facts before its version's start was delivered, and is not at a node in the end", *where, optional[:3])
@@ -470,7 +495,8 @@ class Judge:
             timelines = [Timeline(self.history, [(start, ask["shape"], ask["k"])], since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
             answers = {tuple(line["row"][column] for column in model.column_names(ask["shape"])): line for line in ask["lines"] if "row" in line}
             for row, answer in answers.items():
-                found = [timeline.derivations(row, through=max(through, start + 1)) or timeline.before_start(row, ask["shape"], ask["k"]) for timeline in timelines]
+                found = [timeline.derivations(row, through=max(through, start + 1)) or [handed for handed in timeline.handed_to(row, start, through) if handed.stamp <= through]
+                         or timeline.before_start(row, ask["shape"], ask["k"]) for timeline in timelines]
                 if self.expect(any(found), "B2 Q1", "a question got a false answer, or one beyond its time", *where, row):
                     self.label(answer, next(filter(None, found)), since, where + (row,))
                     self.expect(found[0], "B2 V2 V5", "a table was put in force at the time of a question's final answer", *where, row)

@@ -23,8 +23,12 @@ MISTAKES = {
     "a schema that loses a stream": (422, None, "G1"),
 }
 # What each fault must not hold up.
-ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5"}
-PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5", "heavy programs": "B9 P10"}
+ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5", "change of spares": "G4", "refilled member": "H1", "wrong key": "S2"}
+PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5", "heavy programs": "B9 P10",
+                   "new tally node": "G4", "depot that left": "G3"}
+# For each call that repeats another or follows a removal: its status, and the promises.
+REPEATED = {"the same program": (200, "P4"), "another program": (409, "P4"), "a removed program's seal": (410, "A8 P4"),
+            "a removed program's rows": (404, "P2 P4"), "another program's cursor": (410, "P3")}
 SINKS = {"webhook": "C2", "postgres": "C3", "tail": "C4", "python": "C4", "source": "C1", "kafka-sink": "C2", "refused-webhook": "C6"}
 AT_LEAST_ONCE = ("webhook", "kafka-sink", "refused-webhook")
 
@@ -44,7 +48,7 @@ class WholeJudge(Judge):
     def run(self):
         super().run()
         for check in (self.going_on, self.deadlines, self.sites, self.tokens, self.mistakes, self.trials, self.held, self.origins, self.connectors,
-                      self.expiry, self.moves, self.limits):
+                      self.expiry, self.moves, self.limits, self.roster, self.repeats, self.caps):
             check()
 
     def is_troubled(self, node, begun, ended):
@@ -89,11 +93,11 @@ class WholeJudge(Judge):
         for call in self.of["empty site's health"]:
             self.expect(call["status"] != 200, "F11 H9", "a site with two empty disks says that it serves", self.at(call), call["node"])
         for seen in self.of["troubles"]:
-            reported = any((trouble["depot"], trouble["cause"]) == (seen["depot"], "old_copy") for trouble in seen["troubles"])
-            self.expect(reported, "F11", "a site that went back in time is not reported", self.at(seen), seen["depot"], seen["troubles"])
+            reported = any((trouble["depot"], trouble["cause"]) == (seen["depot"], seen.get("cause", "old_copy")) for trouble in seen["troubles"])
+            self.expect(reported, "H9 S2" if seen.get("cause") == "wrong_key" else "F11", "a site in trouble is not reported", self.at(seen), seen["depot"], seen["troubles"])
             self.expect(seen["status_exit"] == 1, "C5 H9", "status does not exit with 1 while a site is in trouble", self.at(seen), seen["status_exit"])
         for command in self.of["command"]:
-            self.expect(command["exit"] == 0, {"backup": "F16", "restore": "F14", "certify": "S7", "up": "H8", "move-node": "G4 G6"}[command["words"][0]],
+            self.expect(command["exit"] == 0, {"backup": "F16", "restore": "F14", "certify": "S7", "up": "H8", "move-node": "G4 G6"}.get(command["words"][0], "G4"),
                         "a command of the runbook failed", self.at(command), command["words"][:2], command["output"])
         for attempt in self.of["restore over a store"]:
             self.expect(attempt["exit"] != 0, "F14", "restore replaced a store", self.at(attempt))
@@ -128,6 +132,29 @@ class WholeJudge(Judge):
             self.expect(200 not in old["statuses"], "G6 S7", "the old machine of a moved node serves", self.at(old), old["node"], old["statuses"])
         for call in self.of["known to the backup"]:
             self.expect(call["status"] == 200, "F16 P1", "a restore of the catalog lost a program that only the backup had", self.at(call), call["status"])
+
+    def roster(self):
+        for removed in self.of["removed"]:
+            self.expect(removed["has_ended"] and not removed["runs_a_shard"], "G4", "a tally node that was removed goes on", self.at(removed), removed)
+        for twin in self.of["dead twin"]:
+            self.expect(twin["is_replaced"], "H4", "no free node took the place of a dead twin", self.at(twin), twin["node"])
+
+    def repeats(self):
+        for call in self.of["repeated"]:
+            status, promises = REPEATED[call["what"]]
+            # A node that is cut off goes on serving what it has (P5), and cannot know of the removal.
+            is_unaware = "removed" in call["what"] and self.faults_between(call["sent"] - 5000, call["t"])
+            if call["status"] not in UNKNOWN and not is_unaware:
+                self.expect(call["status"] == status, promises, f"the wrong reply to {call['what']}", self.at(call), call["node"], call["status"], call["reply"].get("detail"))
+        for twice in self.of["replaced twice"]:
+            self.expect(twice["again"] == 200 and len(set(twice["versions"])) == 1, "V4", "the same replacement again was not taken for the same", self.at(twice), twice)
+            self.expect(twice["kept"][0] == twice["kept"][1], "V3", "a replacement changed the author, the priority or since", self.at(twice), twice["kept"])
+
+    def caps(self):
+        for cap in self.of["cap ends"]:
+            shown = {event["row"]["parcel"] for connection in self.connections[cap["program"]] for event in connection["events"]
+                     if event["kind"] == "answer" and event["t"] <= cap["t"]}
+            self.expect(len(shown) <= cap["values"], "S3", "more values were disclosed than the cap allows", self.at(cap), len(shown))
 
     def limits(self):
         for past in self.of["past the limits"]:
@@ -242,7 +269,7 @@ class WriteOffJudge(WholeJudge):
         self.expect(self.of["write-off"][-1]["status"] == 200, "G5", "a lost site could not be written off", self.of["write-off"][-1]["reply"])
         last_words = {call["node"]: call["status"] for call in self.of["written-off site"]}
         self.expect(set(last_words.values()) == {410}, "G6", "a site that was written off does not answer 410", last_words)
-        for check in (self.replies_to_scanners, self.audits, self.refusals, self.final_catalog, self.healing):
+        for check in (self.replies_to_scanners, self.audits, self.counts, self.refusals, self.final_catalog, self.healing):
             check()
         for program in self.history.programs.values():
             for check in (self.answers, self.subscribers, self.suspensions, self.same_everywhere, self.nothing_below_progress):

@@ -65,13 +65,13 @@ class SiteFaults(MachineFaults):
             node = self.rng.choice(site)
             self.fleet.put_disk_back(node, self.fleet.root / "old" / f"{node}.newest")
 
-    def offer_a_late_fact(self, depot, state):
+    def offer_a_late_fact(self, depot, state, at=None):
         """The site has confirmed a close that covers this fact, so it must never take it."""
-        fact = {"parcel": f"L{now()}", "depot": depot, "at": self.run.scanners[depot].closed, "action": "hold"}
+        fact = {"parcel": f"L{now()}", "depot": depot, "at": at or self.run.scanners[depot].closed, "action": "hold"}
         for node in self.fleet.site(depot):
             self.run.call("late offer", node, "POST", "/v1/facts/customs", json.dumps(fact), state=state)
 
-    def await_trouble(self, depot):
+    def await_trouble(self, depot, cause="old_copy"):
         troubles = []
 
         def reported():
@@ -79,7 +79,7 @@ class SiteFaults(MachineFaults):
             return any(trouble["depot"] == depot for trouble in troubles)
 
         until(reported, PATIENCE_SECONDS, 0.5)
-        self.run.record.note("troubles", depot=depot, troubles=troubles, status_exit=self.fleet.client("status").wait())
+        self.run.record.note("troubles", depot=depot, cause=cause, troubles=troubles, status_exit=self.fleet.client("status").wait())
 
     def site_emptied(self):
         with self.quiet_site() as (depot, site):
