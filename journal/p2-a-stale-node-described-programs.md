@@ -19,5 +19,4 @@ They then start some seconds later, and `tail` cannot remark on undefined result
 By reading, `export`, the Java and Python subscribers, the sinks and the console's Watch page need no description. The console's editor needs a quorum.
 The changed cases of `ApiTest` are as strict as they were: one demanded the stale description, and three only got a catalog with a quorum.
 
-**What is left.** A node that is cut off goes on serving the answers that it has (P5). If that program has been removed and another added under its name, a caller with no cursor gets the earlier program's rows there, and only `origin` tells.
-`ReusedNameIT` is marked as a known bug for it. No fix has been tried. One would be to confirm a name that is used again only once every tally node has heard of the removal, at the cost of a 503 while one is down.
+A node that is cut off could still serve the earlier program of a name. That [is fixed too](p2-a-name-passed-to-another-program.md).

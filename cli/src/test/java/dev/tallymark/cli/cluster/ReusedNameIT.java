@@ -3,7 +3,7 @@ package dev.tallymark.cli.cluster;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.cli.KnownBug;
+
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +19,7 @@ class ReusedNameIT {
       """;
 
   @Test
-  @KnownBug("the answers under that name")
+  
   void thatNodeDoesNotGiveTheEarlierProgramsAnswers(@TempDir Path temp) throws Exception {
     try (Cluster cluster =
         Cluster.up(temp, "--depots", 1, "--tallies", 3, "--clock", "manual", "--proxy")) {

@@ -8,11 +8,11 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The catalog's later tables of static relations, and the replacements that are under way. */
+/** The catalog's later tables of static relations, the replacements that are under way, and the names that have been given up. */
 public record Revisions(
-    SortedMap<String, StaticTable> tables, SortedMap<String, AnswerFence> fences) {
+    SortedMap<String, StaticTable> tables, SortedMap<String, AnswerFence> fences, RemovedNames removed) {
   public static final Revisions NONE =
-      new Revisions(Collections.emptySortedMap(), Collections.emptySortedMap());
+      new Revisions(Collections.emptySortedMap(), Collections.emptySortedMap(), RemovedNames.NONE);
 
   /** All tables together, compressed. A whole fleet must fit one message. */
   public static final int MAX_TABLE_BYTES = 4 << 20;
@@ -69,18 +69,20 @@ public record Revisions(
   public Revisions with(StaticTable table) {
     var more = new TreeMap<>(tables);
     more.put(table.key(), table);
-    return new Revisions(Collections.unmodifiableSortedMap(more), fences);
+    return new Revisions(Collections.unmodifiableSortedMap(more), fences, removed);
   }
 
   Revisions with(AnswerFence fence) {
     var more = new TreeMap<>(fences);
     more.put(fence.key(), fence);
-    return new Revisions(tables, Collections.unmodifiableSortedMap(more));
+    return new Revisions(tables, Collections.unmodifiableSortedMap(more), removed);
   }
 
   Revisions without(AnswerFence fence) {
     var fewer = new TreeMap<>(fences);
     fewer.remove(fence.key());
-    return new Revisions(tables, Collections.unmodifiableSortedMap(fewer));
+    return new Revisions(tables, Collections.unmodifiableSortedMap(fewer), removed);
   }
+
+Revisions withRemoved(String program, long version) { return new Revisions(tables, fences, removed.with(program, version)); }
 }

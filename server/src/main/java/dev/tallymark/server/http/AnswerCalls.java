@@ -34,8 +34,7 @@ final class AnswerCalls {
   void answers(Exchange exchange) {
     Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
     Optional<String> cursor = exchange.header("Last-Event-ID").filter(id -> !id.isEmpty());
-    ProgramCalls.find(
-        session,
+    ProgramCalls.find(session, cursor.isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerStream(session, schema).start(program, cursor);
@@ -44,8 +43,7 @@ final class AnswerCalls {
 
   void page(Exchange exchange) {
     Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
-    ProgramCalls.find(
-        session,
+    ProgramCalls.find(session, exchange.query("after").isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerPage(session, schema.get(), program).read();
@@ -54,8 +52,7 @@ final class AnswerCalls {
 
   void waiting(Exchange exchange) {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
-    ProgramCalls.find(
-        session,
+    ProgramCalls.find(session, false,
         program ->
             session.<Optional<List<Tally.Waiting>>>await(
                 (machines, done) -> machines.role().waiting(program, done),
@@ -80,8 +77,7 @@ final class AnswerCalls {
 
   void held(Exchange exchange) {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
-    ProgramCalls.find(
-        session,
+    ProgramCalls.find(session, false,
         program ->
             session.<Optional<Tally.Held>>await(
                 (machines, done) -> machines.role().held(program, exchange.bearer().name(), done),

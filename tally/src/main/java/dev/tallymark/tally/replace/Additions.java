@@ -15,9 +15,34 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Adds programs, each with a version for every table that is in force after its start. */
-record Additions(Genesis genesis, Workers workers) {
+record Additions(Genesis genesis, Workers workers, NameGuard names) {
+/** The name is looked at again afterwards, since it may have been given up just before the change. */
+void add(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
+Runnable plan = () -> plan(catalog, add, added -> {
+if (added.outcome() == Catalog.Outcome.CHANGED || added.outcome() == Catalog.Outcome.ALREADY_SO) {
+onceFree(add.name(), done, () -> done.accept(added));
+} else {
+done.accept(added);
+}
+});
+if (catalog.current().programs().containsKey(add.name())) {
+plan.run();
+} else {
+onceFree(add.name(), done, plan);
+}
+}
 
-  void add(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
+private void onceFree(String name, Consumer<Added> otherwise, Runnable then) {
+names.awaitFree(name, uninformed -> {
+if (uninformed.isEmpty()) {
+then.run();
+} else {
+otherwise.accept(new Added(Catalog.Outcome.UNKNOWN, Optional.empty(), uninformed));
+}
+});
+}
+
+private void plan(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
     Fleet fleet = catalog.current();
     Consumer<Change.AddProgram> propose =
         change ->
@@ -26,7 +51,7 @@ record Additions(Genesis genesis, Workers workers) {
                 outcome -> {
                   if (outcome == Catalog.Outcome.REFUSED
                       && isOutdated(fleet, catalog.current(), add)) {
-                    add(catalog, add, done);
+                    plan(catalog, add, done);
                   } else {
                     done.accept(new Added(outcome, Optional.empty()));
                   }

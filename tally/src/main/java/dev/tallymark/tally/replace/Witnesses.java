@@ -1,4 +1,7 @@
 package dev.tallymark.tally.replace;
+import java.util.function.BooleanSupplier;
+import java.util.function.BiPredicate;
+import java.util.LinkedHashSet;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -79,13 +82,55 @@ public final class Witnesses {
         name,
         (from, report) -> {
           reports.put(from, report);
-          if (report.contents().isPresent()
-              && report.version() > newest.map(RevisionReport::version).orElse(0L)) {
-            newest = Optional.of(report);
-          }
-        });
-    inquire(name, reports, then);
-  }
+noteIfNewest(report);
+});
+inquire(name, reports, then);
+}
+
+private void noteIfNewest(RevisionReport report) {
+if (report.contents().isPresent()
+&& report.version() > newest.map(RevisionReport::version).orElse(0L)) {
+newest = Optional.of(report);
+}
+}
+
+/**
+ * Asks each of the nodes until {@code take} is content with its report. Calls back once: with true as soon as
+ * {@code isEnough} holds, or with false when its patience ends.
+ */
+void poll(List<String> nodes, boolean withContents, long roundMillis, long patienceMillis,
+ BiPredicate<String, RevisionReport> take, BooleanSupplier isEnough, Consumer<Boolean> done) {
+if (isEnough.getAsBoolean()) {
+done.accept(true);
+return;
+}
+long name = host.random().nextLong();
+var awaited = new LinkedHashSet<>(nodes);
+rounds.put(name, (from, report) -> {
+noteIfNewest(report);
+if (awaited.contains(from) && take.test(from, report)) {
+awaited.remove(from);
+if (isEnough.getAsBoolean()) {
+rounds.remove(name);
+done.accept(true);
+}
+}
+});
+askAwaited(name, awaited, withContents, roundMillis, patienceMillis / roundMillis, done);
+}
+
+private void askAwaited(long name, Set<String> awaited, boolean withContents, long roundMillis, long left, Consumer<Boolean> done) {
+if (!rounds.containsKey(name)) {
+return;
+}
+if (left == 0) {
+rounds.remove(name);
+done.accept(false);
+} else {
+awaited.forEach(node -> ask(node, name, withContents));
+host.clock().after(roundMillis, () -> askAwaited(name, awaited, withContents, roundMillis, left - 1, done));
+}
+}
 
   /**
    * Calls back once every tally node, and both members of each open site, have replied. Builds
@@ -163,7 +208,7 @@ public final class Witnesses {
     }
   }
 
-  private static boolean isHalf(List<Site> sites, Set<String> saved) {
+  static boolean isHalf(List<Site> sites, Set<String> saved) {
     return 2 * sites.stream().filter(site -> members(site).allMatch(saved::contains)).count()
         >= sites.size();
   }
@@ -227,8 +272,9 @@ public final class Witnesses {
   }
 
   private List<Site> openSites() {
-    return catalog.current().sites().values().stream().filter(Site::isOpen).toList();
-  }
+    return openSites(catalog.current()); }
+
+static List<Site> openSites(Fleet fleet) { return fleet.sites().values().stream().filter(Site::isOpen).toList(); }
 
   private static Stream<String> members(Site site) {
     return Stream.of(site.owner(), site.replica());

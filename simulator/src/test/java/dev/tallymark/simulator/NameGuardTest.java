@@ -1,0 +1,141 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.hits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.replace.Replacements;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A name passes to another program while a tally node is away. */
+class NameGuardTest {
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+  private final Deployment earlier = new Reviser(fleet, "t0").deploy("hit", hits("arrive"));
+
+  @Test
+  void aNameIsUsedAgainWhileATallyNodeIsDown() {
+    fleet.tally("t2").crash();
+    remove();
+
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  @Test
+  void orWhileADepotIsDown() {
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    remove();
+
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  @Test
+  void aNodeWithNoQuorumGoesOnServingWhileItReachesOneSite() {
+    splitOff("t2", "d001-b");
+
+    assertThat(servesAt("t2")).isTrue();
+  }
+
+  @Test
+  void aNodeThatReachesNobodyCannotTellWhoHasTheName() {
+    splitOff("t2");
+
+    assertThat(servesAt("t2")).isFalse();
+  }
+
+  @Test
+  void aNodeWithNoQuorumLearnsOfTheRemovalFromTheSites() {
+    fleet.catalog.setCutOff("t2", true);
+    fleet.world.network().cut(List.of("t2"), List.of("t0", "t1"));
+    remove();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    assertThat(servesAt("t2")).isFalse();
+  }
+
+  @Test
+  void theNameWaitsWhileANodeAndASiteAreAwayTogether() {
+    splitOff("t2", "d001-b");
+    remove();
+
+    assertThat(add("hit").uninformed()).containsExactly("t2", "d001-b");
+    assertThat(fleet.catalog.fleet().programs()).isEmpty();
+    assertThat(add("other").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    fleet.catalog.setCutOff("t2", false);
+    fleet.world.network().heal();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  /** Otherwise a tally node on an old disk would find no site that knows better. */
+  @Test
+  void theNameWaitsUntilHalfOfTheSitesKnowOfTheRemoval() {
+    List.of("d000-a", "d001-b").forEach(node -> fleet.catalog.setCutOff(node, true));
+    remove();
+
+    assertThat(add("hit").uninformed()).containsExactly("d000-a", "d001-b");
+  }
+
+  @Test
+  void aRemovalThatOvertakesTheCallIsWaitedForToo() {
+    splitOff("t2", "d001-b");
+    List<Replacements.Added> outcome = beginToAdd("hit");
+    fleet.catalog.apply(new Change.RemoveProgram(earlier.origin()));
+    fleet.settle();
+
+    assertThat(outcome.getFirst().uninformed()).containsExactly("t2", "d001-b");
+  }
+
+  @Test
+  void aNameThatTheCatalogNoLongerListsIsWaitedForToo() {
+    splitOff("t2", "d001-b");
+    remove();
+    for (int i = 0; i < 1_100; i++) {
+      fleet.catalog.apply(new Change.AddProgram("p" + i, "", 0, true));
+      fleet.catalog.apply(new Change.RemoveProgram(fleet.catalog.fleet().version()));
+    }
+    fleet.settle();
+
+    assertThat(fleet.catalog.fleet().revisions().removed().versions()).doesNotContainKey("hit");
+    assertThat(add("hit").uninformed()).containsExactly("t2", "d001-b");
+  }
+
+  private void splitOff(String... nodes) {
+    List<String> away = List.of(nodes);
+    away.forEach(node -> fleet.catalog.setCutOff(node, true));
+    List<String> others =
+        Stream.of("t0", "t1", "t2", "d000-a", "d000-b", "d001-a", "d001-b")
+            .filter(node -> !away.contains(node))
+            .toList();
+    fleet.world.network().cut(away, others);
+  }
+
+  private void remove() {
+    fleet.catalog.apply(new Change.RemoveProgram(earlier.origin()));
+    fleet.settle();
+  }
+
+  private Replacements.Added add(String name) {
+    List<Replacements.Added> outcome = beginToAdd(name);
+    fleet.settle();
+    return outcome.getFirst();
+  }
+
+  private List<Replacements.Added> beginToAdd(String name) {
+    var outcome = new ArrayList<Replacements.Added>();
+    var add = new Change.AddProgram(name, hits("depart"), 0, true);
+    fleet.tally("t0").call(node -> node.add(fleet.catalogOf("t0"), add, outcome::add));
+    return outcome;
+  }
+
+  private boolean servesAt(String tally) {
+    var sure = new ArrayList<Boolean>();
+    fleet.tally(tally).call(node -> node.checkName(earlier, sure::add));
+    fleet.settle();
+    return sure.getFirst();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.tallymark.tally.replace;
+import dev.tallymark.node.fleet.QuestionName;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.RevisionReport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a tally node that has no quorum from serving a removed program under a name that another
+ * program has taken.
+ *
+ * <p>A name is used again only once its removal is on the disk of every tally node, or else of all
+ * the open sites but a few. A node with no quorum goes by its own copy only when more than those
+ * few have just replied, and none has seen the program removed. So no tally node is needed for the
+ * first, and in a small fleet any one site will do for the second.
+ */
+final class NameGuard {
+  private static final long ROUND_MILLIS = 100;
+  private static final long SAVE_PATIENCE_MILLIS = 3_000;
+  private static final long CHECK_PATIENCE_MILLIS = 1_500;
+
+  /** Of so many sites of the founding, one may have missed a removal. */
+  private static final int SITES_FOR_EACH_EXCEPTION = 10;
+
+  /** With fewer, there is no quorum without each of them. */
+  private static final int VOTERS_TO_SPARE_ONE = 3;
+
+  private record Check(Deployment program, Consumer<Boolean> done) {}
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Witnesses witnesses;
+
+  /** It goes by the founding, so that all copies of the catalog agree on it. */
+  private final int exceptions;
+
+  /** The tally nodes that are always waited for, and so need ask nobody. */
+  private final List<String> indispensable;
+
+  /** Every removal up to this version is on enough disks. */
+  private long savedThrough;
+
+  private final List<Check> nextChecks = new ArrayList<>();
+  private boolean checking;
+
+  NameGuard(Host host, Fleet founding, Catalog catalog, Witnesses witnesses) {
+    this.host = host;
+    this.catalog = catalog;
+    this.witnesses = witnesses;
+    exceptions = founding.sites().size() / SITES_FOR_EACH_EXCEPTION;
+    indispensable =
+        founding.tallies().size() < VOTERS_TO_SPARE_ONE ? founding.tallies() : List.of();
+  }
+
+  /**
+   * Calls back once, with the nodes that keep the name from being used again. Mostly there are
+   * none, and then it calls back at once.
+   */
+  void awaitFree(String name, Consumer<List<String>> done) {
+    Fleet fleet = catalog.current();
+    long version = fleet.revisions().removed().freeSince(name);
+    if (version <= savedThrough || QuestionName.isQuestion(name)) {
+      done.accept(List.of());
+      return;
+    }
+    var saved = new TreeMap<String, Long>();
+    List<String> nodes = Stream.concat(fleet.tallies().stream(), nodesOfSites(fleet)).toList();
+    witnesses.poll(
+        nodes,
+        false,
+        ROUND_MILLIS,
+        SAVE_PATIENCE_MILLIS,
+        (from, report) -> {
+          if (report.version() >= version) {
+            saved.putIfAbsent(from, report.version());
+          }
+          return saved.containsKey(from);
+        },
+        () -> areEnough(saved.keySet(), fleet),
+        enough -> {
+          if (enough) {
+            savedThrough =
+                Math.max(savedThrough, saved.values().stream().reduce(fleet.version(), Math::min));
+          }
+          done.accept(
+              enough
+                  ? List.of()
+                  : nodes.stream().filter(node -> !saved.containsKey(node)).toList());
+        });
+  }
+
+  /**
+   * Half of the sites are needed in any case, for a tally node that goes back to an old disk (see
+   * {@link Witnesses}). A spare counts too, since it may believe that it is still a member.
+   */
+  private boolean areEnough(Set<String> saved, Fleet fleet) {
+    List<Site> open = Witnesses.openSites(fleet);
+    long lacking = open.stream().filter(site -> !saved.containsAll(site.nodes())).count();
+    return Witnesses.isHalf(open, saved)
+        && saved.containsAll(indispensable)
+        && (saved.containsAll(fleet.tallies()) || lacking < sitesToAsk(open));
+  }
+
+  /**
+   * For a node with no quorum. Calls back once, and says whether no other program can have been
+   * added under this one's name before the call.
+   */
+  void check(Deployment program, Consumer<Boolean> done) {
+    if (indispensable.contains(host.name())) {
+      done.accept(!witnesses.haveSeenRemoved(program.origin()));
+      return;
+    }
+    nextChecks.add(new Check(program, done));
+    if (!checking) {
+      askSites();
+    }
+  }
+
+  /** One poll serves all the calls that came before it began. */
+  private void askSites() {
+    List<Check> checks = List.copyOf(nextChecks);
+    nextChecks.clear();
+    checking = !checks.isEmpty();
+    if (!checking) {
+      return;
+    }
+    Fleet fleet = catalog.current();
+    List<Site> open = Witnesses.openSites(fleet);
+    var heard = new HashSet<String>();
+    witnesses.poll(
+        nodesOfSites(fleet).toList(),
+        true,
+        CHECK_PATIENCE_MILLIS / 3,
+        CHECK_PATIENCE_MILLIS,
+        (from, report) -> {
+          if (report.contents().filter(RevisionReport.Contents::atOpenSite).isPresent()) {
+            heard.add(from);
+          }
+          return true;
+        },
+        () ->
+            open.stream().filter(site -> site.nodes().stream().anyMatch(heard::contains)).count()
+                >= sitesToAsk(open),
+        enough -> {
+          checks.forEach(check -> check.done.accept(enough && isStillThere(check.program)));
+          host.clock().after(ROUND_MILLIS, this::askSites);
+        });
+  }
+
+  private boolean isStillThere(Deployment program) {
+    return catalog.current().programs().get(program.name()) instanceof Deployment held
+        && held.origin() == program.origin()
+        && !witnesses.haveSeenRemoved(program.origin());
+  }
+
+  private int sitesToAsk(List<Site> open) {
+    return Math.min(exceptions + 1, open.size());
+  }
+
+  private static Stream<String> nodesOfSites(Fleet fleet) {
+    return Witnesses.openSites(fleet).stream().flatMap(site -> site.nodes().stream());
+  }
+}
