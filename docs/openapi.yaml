@@ -252,6 +252,7 @@ paths:
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
         - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: replace, in: query, description: 'Makes it a new version of the program of that name, from `start` on: by default the earliest time that no subscriber has passed.', schema: {type: boolean}}
+        - {name: handover, in: query, description: '`false` gives up the rows that the earlier versions are still waiting on. Only for a replacement.', schema: {type: boolean}}
         - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
@@ -349,6 +350,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: number, in: path, required: true, schema: {type: integer}}
         - {name: start, in: query, description: 'As for a replacement.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: handover, in: query, description: 'As for a replacement.', schema: {type: boolean}}
       responses:
         '200':
           description: 'It has a new version.'
@@ -1038,6 +1040,7 @@ components:
       properties:
         version: {type: integer}
         cause: {enum: [deployed, replaced, new_table]}
+        handover: {type: boolean, description: 'False if its author gave up the rows that the earlier versions were waiting on.'}
         author: {type: string}
         made_at: {$ref: '#/components/schemas/TimeOrNull'}
         from: {$ref: '#/components/schemas/TimeOrNull'}

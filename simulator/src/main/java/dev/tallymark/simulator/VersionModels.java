@@ -156,7 +156,7 @@ final class VersionModels {
     var sources = new TreeMap<Long, ProgramVersion>();
     sources.put(program.requestedStart().start(), history().getFirst());
     for (ProgramVersion version : history()) {
-      if (version.cause() == ProgramVersion.Cause.REPLACED) {
+      if (version.cause().isReplacement()) {
         sources.tailMap(version.from()).clear();
         sources.put(version.from(), version);
       }

@@ -188,25 +188,12 @@ class LongHandoverTest {
   }
 
   @Test
-  void andTheVersionsThatItGivesUp() {
-    ann.deploy("p", missing("strlen(p) * 100h"));
-    for (int i = 0; i < 8; i++) {
-      assertThat(replace(missing("strlen(p) * " + (20 - i) + "m"), (20 + i) * HOUR)).isEmpty();
-    }
-
-    assertThat(replace(missing("1m"), 30 * HOUR))
-        .singleElement()
-        .asString()
-        .contains("the version which ended at " + 20 * HOUR);
-  }
-
-  @Test
-  @KnownBug("the row of a version that was given up")
+  
   void aWaitWithNoKnownEndOutlastsAnyNumberOfItsLike() {
     Deployment program = ann.deploy("p", missing("strlen(p) * 100h"));
     fleet.scan("A", "d000", HOUR, "arrive");
     for (int i = 0; i < 9; i++) {
-      replace(missing("strlen(p) * " + (20 - i) + "m"), (20 + i) * HOUR);
+      assertThat(replace(missing("strlen(p) * " + (20 - i) + "m"), (20 + i) * HOUR)).isEmpty();
     }
 
     assertThat(rowsThrough(200 * HOUR, program))

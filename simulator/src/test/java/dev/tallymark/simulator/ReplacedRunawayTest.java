@@ -1,4 +1,5 @@
 package dev.tallymark.simulator;
+import java.util.OptionalLong;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,15 +28,31 @@ class ReplacedRunawayTest {
 
   @Test
   void narrowerRulesCureIt() {
-    assertThat(runAwayAndReplace("")).isEmpty();
+    assertThat(runAwayAndReplace("", "")).isEmpty();
 
     assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
     assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v2");
   }
 
   @Test
+  void narrowerRulesCureOneThatWaits() {
+    assertThat(runAwayAndReplace(WAITS, WAITS)).isEmpty();
+
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).as("the mended version").isEmpty();
+    assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v2");
+  }
+
+  @Test
+  void andOneThatCounts() {
+    String counts = ", n = count : { scan{parcel: p, at: v}, t <= v, v <= u + 1h }, n < 3";
+    assertThat(runAwayAndReplace(counts, counts)).isEmpty();
+
+    assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v2");
+  }
+
+  @Test
   void ifItsRulesMustStillRunTheReplySaysSoAndNoRowIsLost() {
-    assertThat(runAwayAndReplace(WAITS)).singleElement().asString().contains("was suspended");
+    assertThat(runAwayAndReplace(WAITS, "")).singleElement().asString().contains("was suspended", "`handover=false`");
 
     fleet.catalog.apply(new Change.ResumeProgram(ann.now("p").id(), 9999));
     fleet.world.run(60_000);
@@ -43,15 +60,20 @@ class ReplacedRunawayTest {
   }
 
   @Test
-  @KnownBug("the mended version")
-  void narrowerRulesCureOneThatWaits() {
-    runAwayAndReplace(WAITS);
+  void orItsAuthorGivesUpTheRowsThatOnlyTheyCouldConfirm() {
+    runAwayAndReplace(WAITS, "");
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isPresent();
 
-    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).as("the mended version").isEmpty();
+    ann.replaceWithoutHandover(ann.now("p"), PAIRS.formatted("p", "p", ""), OptionalLong.empty());
+    fleet.world.run(20_000);
+
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
+    assertThat(ann.progressAt("t0", ann.now("p"))).isEqualTo(20 * HOUR);
+    assertThat(ann.rowsAt("t0", ann.now("p"))).containsExactly("P7 v3");
   }
 
   /** Gives the warnings. */
-  private List<String> runAwayAndReplace(String more) {
+  private List<String> runAwayAndReplace(String more, String moreWhenMended) {
     Deployment program = ann.deploy("p", PAIRS.formatted("q", "q", more));
     fleet.scans(parcels("P"), "d000", HOUR, "arrive");
     fleet.close(2 * HOUR, "d000", "d001");
@@ -60,7 +82,7 @@ class ReplacedRunawayTest {
     fleet.world.run(20_000);
     assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
 
-    ReplaceOutcome outcome = ann.replace(program, PAIRS.formatted("p", "p", more));
+    ReplaceOutcome outcome = ann.replace(program, PAIRS.formatted("p", "p", moreWhenMended));
     assertThat(outcome).isEqualTo(Reviser.done(2 * HOUR, "p"));
     fleet.scan("P7", "d001", 4 * HOUR, "depart");
     fleet.close(20 * HOUR, "d000", "d001");

@@ -63,11 +63,20 @@ record Reviser(ScriptedFleet fleet, String node) {
     return finish(begin(program, source, OptionalLong.empty()));
   }
 
+  /** Gives up the rows that the earlier versions are waiting on. */
+  ReplaceOutcome replaceWithoutHandover(Deployment program, String source, OptionalLong at) {
+    return finish(begin(program, source, at, false));
+  }
+
   List<ReplaceOutcome> begin(Deployment program, String source, OptionalLong at) {
+    return begin(program, source, at, true);
+  }
+
+  private List<ReplaceOutcome> begin(Deployment program, String source, OptionalLong at, boolean handover) {
     var outcome = new ArrayList<ReplaceOutcome>();
     var request =
         new NewSource(
-            program.name(), program.origin(), source, 0, LocalWork.AT_DEPOTS, at, "ann", 0);
+            program.name(), program.origin(), source, 0, LocalWork.AT_DEPOTS, at, "ann", 0, handover);
     fleet
         .tally(node)
         .call(tally -> tally.replacements().replace(fleet.catalogOf(node), request, outcome::add));

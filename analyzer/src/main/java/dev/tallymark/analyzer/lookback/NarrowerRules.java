@@ -1,4 +1,12 @@
 package dev.tallymark.analyzer.lookback;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Optional;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.ir.Literals;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
@@ -19,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Shows that later rules only add conditions to old ones that never wait. The old rules then derive
+ * Shows that later rules only add conditions to old ones, and keep their negations and aggregates as they are. The old rules then derive
  * each row of the later ones from the same facts or fewer, and so no later. That is how a runaway
  * is usually mended, and its rules must not run on beside their successor.
  */
@@ -43,10 +51,7 @@ final class NarrowerRules {
 
   private boolean isNarrower(String name) {
     List<Rule> oldRules = old.needs().dependencies().rules(name);
-    if (oldRules.stream()
-        .anyMatch(rule -> rule.body().stream().anyMatch(Literal.Point.class::isInstance))) {
-      return false;
-    }
+    
     return !(next.program().relations().get(name) instanceof Relation later)
         || (later.kind().equals(old.program().relation(name).kind())
             && next.needs().dependencies().rules(name).stream()
@@ -58,7 +63,7 @@ final class NarrowerRules {
     var images = new HashMap<Variable, Term>();
     List<Literal> wanted =
         wide.body().stream()
-            .sorted(Comparator.comparing(literal -> !(literal instanceof Literal.Atom)))
+            .sorted(Comparator.<Literal, Boolean>comparing(literal -> !(literal instanceof Literal.Atom)).thenComparing(literal -> !(literal instanceof Literal.Point)))
             .toList();
     return matches(wide.head().arguments(), rule.head().arguments(), images)
         && follows(wanted, rule.body(), images);
@@ -72,7 +77,9 @@ final class NarrowerRules {
     List<Literal> rest = wanted.subList(1, wanted.size());
     for (Literal found : body) {
       var more = new HashMap<>(images);
-      if (++steps <= MAX_STEPS && matches(first, found, more) && follows(rest, body, more)) {
+      if (++steps <= MAX_STEPS && matches(first, found, more)
+          && (!(first instanceof Literal.Point point) || isDecidedAlike(point, (Literal.Point) found, body, more))
+          && follows(rest, body, more)) {
         return true;
       }
     }
@@ -85,6 +92,62 @@ final class NarrowerRules {
             Substitution.of(images).apply(right),
             body)
         && follows(rest, body, images);
+  }
+
+  /** Whether two points that match have one result, and the old one has it no later. */
+  private boolean isDecidedAlike(
+      Literal.Point point, Literal.Point later, List<Literal> body, Map<Variable, Term> images) {
+    List<String> read = Literals.atoms(point.body()).stream().map(Literal.Atom::relation).toList();
+    if (!old.needs().dependencies().beneath(read, _ -> false).stream().allMatch(this::isTheSame)) {
+      return false;
+    }
+    if (!(needOf(old, point).orElse(null) instanceof List<Wait> need)) {
+      // It never changes, or it is a threshold, which is reached when its members have come.
+      return Literals.points(point.body()).stream().allMatch(old.needs()::timeless);
+    }
+    List<Wait> laterNeed = needOf(next, later).orElse(List.of());
+    return need.stream()
+        .allMatch(wait -> laterNeed.stream().anyMatch(other -> namesADepotIf(depotsOf(other, later), depotsOf(wait, point), images) && endsNoLater(wait, other, body, images)));
+  }
+
+  private static Optional<List<Wait>> needOf(Analysis analysis, Literal.Point point) {
+    for (Analysis.Verdict verdict : analysis.points()) {
+      if (verdict instanceof Analysis.Waits waits && waits.point().equals(point)) {
+        return Optional.of(waits.need());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isTheSame(String name) {
+    return next.program().relations().get(name) instanceof Relation later
+        && later.kind().equals(old.program().relation(name).kind())
+        && textOf(old, name).equals(textOf(next, name));
+  }
+
+  private static List<String> textOf(Analysis analysis, String relation) {
+    return analysis.needs().dependencies().rules(relation).stream().map(Printer::print).toList();
+  }
+
+  /** It holds just where the wait names no depot, and so gives no stamp. */
+  private static Literal.Point depotsOf(Wait wait, Literal.Point point) {
+    return new Literal.Negation(point.outer(), AwaitedDepots.bodyOf(wait), point.span());
+  }
+
+  private static boolean namesADepotIf(Literal.Point later, Literal.Point earlier, Map<Variable, Term> images) {
+    var outer = new HashMap<>(images);
+    outer.keySet().retainAll(earlier.outer());
+    return later.body().isEmpty() || matchesInside(earlier, later, outer);
+  }
+
+  private boolean endsNoLater(Wait wait, Wait later, List<Literal> body, Map<Variable, Term> images) {
+    if (!images.keySet().containsAll(Variables.ofTerms(wait.through()))) {
+      return false;
+    }
+    
+    List<Term> times = Substitution.of(images).terms(wait.through());
+    return later.through().stream()
+            .allMatch(high -> times.stream().anyMatch(low -> low.equals(high) || next.needs().provesOfWaits(body, low, high)));
   }
 
   private boolean isProved(Operator operator, Term left, Term right, List<Literal> body) {
@@ -122,8 +185,43 @@ final class NarrowerRules {
                   List.of(one.left(), one.right()), List.of(other.left(), other.right()), images);
       case Literal.Range one ->
           found instanceof Literal.Range other && matches(termsOf(one), termsOf(other), images);
-      case Literal.Point _ -> false;
+      case Literal.Negation one ->
+          found instanceof Literal.Negation other && matchesInside(one, other, images);
+      case Literal.Aggregate one ->
+          found instanceof Literal.Aggregate other
+              && one.fold() == other.fold()
+              && matches(termsOf(one), termsOf(other), images)
+              && matchesInside(one, other, images);
     };
+  }
+
+  /** Its own variables may only be renamed, or the two would range over other bindings. */
+  private static boolean matchesInside(Literal.Point wanted, Literal.Point found, Map<Variable, Term> images) {
+    if (!matchInOrder(wanted.body(), found.body(), images)) {
+      return false;
+    }
+    var renamed = new HashSet<Term>(found.outer());
+    for (Variable variable : Variables.of(wanted.body())) {
+      Term image = requireNonNull(images.get(variable));
+      if (wanted.outer().contains(variable)
+          ? !found.outer().containsAll(Variables.of(image))
+          : !(image instanceof Variable && renamed.add(image))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean matchInOrder(List<Literal> wanted, List<Literal> found, Map<Variable, Term> images) {
+    return wanted.size() == found.size()
+        && IntStream.range(0, wanted.size()).allMatch(i -> matches(wanted.get(i), found.get(i), images));
+  }
+
+  private static List<Term> termsOf(Literal.Aggregate aggregate) {
+    var terms = new ArrayList<Term>(List.of(aggregate.result()));
+    aggregate.target().ifPresent(terms::add);
+    terms.addAll(Points.counted(aggregate));
+    return terms;
   }
 
   private static List<Term> termsOf(Literal.Range range) {

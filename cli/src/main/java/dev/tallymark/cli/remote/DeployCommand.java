@@ -64,6 +64,11 @@ public final class DeployCommand extends RemoteCommand {
               + " stay connected. Default --start: the earliest time that no subscriber has passed.")
   private boolean replace;
 
+  @Option(
+      names = "--no-handover",
+      description = "With --replace: gives up the rows that the earlier versions are still waiting on.")
+  private boolean noHandover;
+
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     if (name == null && file.equals("-")) {
@@ -110,6 +115,9 @@ public final class DeployCommand extends RemoteCommand {
     var query = new StringJoiner("&", "?", "").setEmptyValue("");
     if (replace) {
       query.add("replace=true");
+    }
+    if (noHandover) {
+      query.add("handover=false");
     }
     if (start != null) {
       query.add("start=" + start);

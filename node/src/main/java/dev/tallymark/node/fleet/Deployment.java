@@ -124,7 +124,7 @@ public record Deployment(
    */
   public long sourceInForceFrom() {
     return options.versions().stored().reversed().stream()
-        .filter(version -> version.cause() == ProgramVersion.Cause.REPLACED)
+        .filter(version -> version.cause().isReplacement())
         .findFirst()
         .map(ProgramVersion::from)
         .orElse(requestedStart().start());

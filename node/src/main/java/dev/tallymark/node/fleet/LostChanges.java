@@ -190,7 +190,7 @@ public final class LostChanges {
     boolean mayBeReplacedSince =
         program.id() > parting().after()
             && program.history().stream()
-                .anyMatch(it -> it.cause() == ProgramVersion.Cause.REPLACED);
+                .anyMatch(it -> it.cause().isReplacement());
     return program.origin() <= parting().after() && !mayBeReplacedSince;
   }
 

@@ -29,7 +29,14 @@ public record ProgramVersion(
   public enum Cause {
     DEPLOYED,
     REPLACED,
-    NEW_TABLE
+    NEW_TABLE,
+
+    /** Its author gave up the rows that it would have taken over from the earlier versions. */
+    REPLACED_WITHOUT_HANDOVER;
+
+    public boolean isReplacement() {
+      return this == REPLACED || this == REPLACED_WITHOUT_HANDOVER;
+    }
   }
 
   /** The same source from another time on, with other tables. */

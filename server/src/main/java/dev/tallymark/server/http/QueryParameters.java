@@ -14,9 +14,9 @@ final class QueryParameters {
           "POST /v1/facts/:stream", List.of("late"),
           "POST /v1/ask", List.of("start", "since", "through", "progress"),
           "PUT /v1/programs/:name",
-              List.of("start", "since", "priority", "force", "local_work", "replace"),
+              List.of("start", "since", "priority", "force", "local_work", "replace", "handover"),
           "POST /v1/programs/:name/versions/:number/restore",
-              List.of("start", "force", "local_work"),
+              List.of("start", "force", "local_work", "handover"),
           "PUT /v1/statics/:name", List.of("from"),
           "POST /v1/programs/:name/resume", List.of("quotas"));
 

@@ -108,8 +108,8 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         later -> {
           long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
           check.accept(run, since);
-          RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
-          requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
+          RetentionCalls.requireFactsSince(session, since, advice(run, adviceOnExpiry));
+ requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
         });
   }
 
@@ -136,13 +136,20 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 }
                 if (outcome == Catalog.Outcome.REFUSED) {
                   long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
-                  RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
+                  RetentionCalls.requireFactsSince(session, since, advice(program, adviceOnExpiry));
                   throw new Problem(
                       409, "There is no room for its new plan. " + ProgramQuota.RULES);
                 }
                 then.run();
               });
         });
+  }
+
+  private static String advice(Deployment run, String adviceOnExpiry) {
+    return run.startPoint().scope().predecessors().isEmpty()
+        ? adviceOnExpiry
+        : "It also reads for the rows that earlier versions were still waiting on. To give those up,"
+            + " put its text again with `replace=true&handover=false`. " + adviceOnExpiry;
   }
 
   private void planFromProgress(

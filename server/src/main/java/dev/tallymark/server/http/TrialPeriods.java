@@ -61,7 +61,7 @@ record TrialPeriods(Schema schema, Source source, Revisions revisions, Runnable 
               until,
               revisions.tablesAfter(after, reads),
               List.of(),
-              Predecessors.of(ended, from, _ -> true, _ -> Time.FOR_EVER, ended.size()).chosen());
+              Predecessors.of(ended, from, _ -> true, _ -> Time.FOR_EVER).chosen());
       var tenure = new Tenure(1, from, until);
       periods.add(() -> plan(scope, tenure, since));
       ended.add(new Predecessor("", 0, scope.tables(), until));

@@ -45,9 +45,17 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   private static final int MAX_DIFF_LINES = 400;
 
   static boolean asksToReplace(Exchange exchange) {
-    String word = exchange.query("replace").orElse("false");
+    boolean replaces = flag(exchange, "replace", false);
+    if (!replaces && exchange.query("handover").isPresent()) {
+      throw new Problem(400, "`handover` is only for a replacement.");
+    }
+    return replaces;
+  }
+
+  private static boolean flag(Exchange exchange, String name, boolean otherwise) {
+    String word = exchange.query(name).orElse(Boolean.toString(otherwise));
     if (!word.equals("true") && !word.equals("false")) {
-      throw new Problem(400, "`replace` is `true` or `false`.");
+      throw new Problem(400, "`" + name + "` is `true` or `false`.");
     }
     return word.equals("true");
   }
@@ -141,7 +149,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           422, "A replacement keeps the program's `since`. For another, add it under a new name.");
     }
     OptionalLong at = StartJson.time(exchange, "start");
-    boolean same = source.equals(program.source());
+    boolean handover = flag(exchange, "handover", true);
+ boolean same = source.equals(program.source());
     boolean forced = ProgramCalls.isForced(exchange);
     FleetProfile fleet =
         same ? FleetProfile.UNKNOWN : session.ask(it -> it.role().profile(program.priority()));
@@ -168,7 +177,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   accepted.localWork(),
                   at,
                   exchange.bearer().name(),
-                  System.currentTimeMillis());
+                  System.currentTimeMillis(), handover);
           if (!same) {
             programs.planRoom().require(session, accepted.compiled().plan());
           }
@@ -245,7 +254,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       ObjectNode json =
           list.addObject()
               .put("version", version.number())
-              .put("cause", version.cause().name().toLowerCase(Locale.ROOT))
+              .put("cause", version.cause().isReplacement() ? "replaced" : version.cause().name().toLowerCase(Locale.ROOT))
+              .put("handover", version.cause() != ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER)
               .put("author", version.author())
               .put("made_at", version.madeAt() == 0 ? null : (Long) version.madeAt())
               .put("from", StartJson.orNull(version.from()))

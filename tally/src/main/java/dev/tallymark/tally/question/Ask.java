@@ -256,7 +256,7 @@ public final class Ask {
   private Caller.Accepted plan(StartPoint from) {
     Predecessors predecessors =
         Predecessors.of(
-            ended, from.start(), _ -> true, place -> ended.get(place).settledBy(), ended.size());
+            ended, from.start(), _ -> true, place -> ended.get(place).settledBy());
     var scope =
         new RunScope(
             Math.max(period.until(), -LookBack.LAST_CLOCK - 1),

@@ -1,4 +1,10 @@
 package dev.tallymark.tally.replace;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.SortedMap;
+
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.Predecessor;
@@ -19,8 +25,7 @@ final class Lineage {
   /** What a version leaves to the next, as the {@link Boundary} between them says. */
   record Legacy(long settledBy, List<String> outputsWithGap) {}
 
-  /** A predecessor whose waits have no known end is evaluated for as long as the program lasts. */
-  private static final int MAX_WITHOUT_END = 8;
+  
 
   private static final Legacy UNKNOWN = new Legacy(Time.FOR_EVER, List.of());
 
@@ -36,6 +41,15 @@ final class Lineage {
   /** No run is left that could say what is still open from the versions that ended by this time. */
   private final long forgottenThrough;
 
+  /** Those that the runs take over from, but that a full catalog has dropped from the history. */
+  private final SortedMap<Long, Predecessor> dropped = new TreeMap<>();
+
+  /** The times of the replacements that gave up the rows of all the versions before them. */
+  private final NavigableSet<Long> freshStarts = new TreeSet<>();
+
+  /** Whether such a replacement is being planned. It frees the runs before its time too. */
+  private boolean isGivingUp;
+
   /** {@code start} is where the first run begins. */
   Lineage(
       Deployment program, Timeline timeline, long start, Revisions revisions, RunPlanner planner) {
@@ -49,6 +63,8 @@ final class Lineage {
                 .toList();
     List<Deployment> runs = program.versionRuns();
     runs.forEach(this::passOn);
+    runs.forEach(run -> noteDropped(run, timeline.periods().getFirst().tenure().from()));
+    timeline.versions().forEach(this::noteFreshStart);
     forgottenThrough =
         start < runs.getFirst().resumedFrom() ? runs.getFirst().resumedFrom() : Time.NEVER;
   }
@@ -57,31 +73,65 @@ final class Lineage {
     run.startPoint().scope().predecessors().forEach(one -> passedOn.add(one.until()));
   }
 
+  private void noteDropped(Deployment run, long firstRemembered) {
+    for (Predecessor one : run.startPoint().scope().predecessors()) {
+      if (one.until() <= firstRemembered) {
+        String source = one.source().isEmpty() ? run.source() : one.source();
+        dropped.put(
+            one.until(),
+            new Predecessor(source, one.schemaRevision(), one.tables(), one.until(), one.settledBy()));
+      }
+    }
+  }
+
+  /** A replacement overrides those that have not begun by its own time. */
+  private void noteFreshStart(ProgramVersion version) {
+    if (version.cause().isReplacement()) {
+      freshStarts.tailSet(version.from(), false).clear();
+    }
+    if (version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER) {
+      freshStarts.add(version.from());
+      isGivingUp = version.number() > program.tenure().version();
+    }
+  }
+
+  /** No row is taken over, in this period, from the versions that have ended by this time. */
+  private long givenUpThrough(Timeline.Period period) {
+    return isGivingUp
+        ? freshStarts.last()
+        : requireNonNullElse(freshStarts.floor(period.tenure().from()), Time.NEVER);
+  }
+
   /** For the run of this period that begins at a time. */
   Predecessors before(Timeline.Period period, long from) {
     ProgramVersion version = period.version();
-    var earlier = new ArrayList<Predecessor>();
+    var all = new ArrayList<>(dropped.values());
     for (Timeline.Period one : periods.subList(0, placeOf(period))) {
       ProgramVersion old = one.version();
-      boolean same =
-          old.source().equals(version.source()) && old.schemaRevision() == version.schemaRevision();
-      earlier.add(
-          new Predecessor(
-              same ? "" : old.source(), old.schemaRevision(), old.tables(), one.tenure().until()));
+      all.add(new Predecessor(old.source(), old.schemaRevision(), old.tables(), one.tenure().until()));
     }
+    long givenUp = givenUpThrough(period);
+    List<Predecessor> earlier =
+        all.stream().filter(one -> one.until() > givenUp).map(one -> seenFrom(version, one)).toList();
+    int firstPlace = all.size() - earlier.size() - dropped.size();
     return Predecessors.of(
         earlier,
         from,
         until -> until <= forgottenThrough || passedOn.contains(until),
-        place -> legacyAt(place).settledBy(),
-        MAX_WITHOUT_END);
+        i -> firstPlace + i < 0 ? earlier.get(i).settledBy() : legacyAt(firstPlace + i).settledBy());
+  }
+
+  private static Predecessor seenFrom(ProgramVersion version, Predecessor old) {
+    return old.source().equals(version.source()) && old.schemaRevision() == version.schemaRevision()
+        ? new Predecessor("", old.schemaRevision(), old.tables(), old.until(), old.settledBy())
+        : old;
   }
 
   /** What that run does not take over. */
-  List<String> warnings(Timeline.Period period, long from, Predecessors predecessors) {
+  List<String> warnings(Timeline.Period period, long from) {
     var warnings = new ArrayList<String>();
     int place = placeOf(period);
-    if (place > 0 && from == period.tenure().from()) {
+    if (place > 0 && from == period.tenure().from() && from > givenUpThrough(period)) {
       for (String output : legacyAt(place - 1).outputsWithGap()) {
         warnings.add(
             ("`%s`: a row of `%s` does not come if version %d derives it only from facts up to %d,"
@@ -93,12 +143,6 @@ final class Lineage {
                     from,
                     periods.get(place - 1).version().number()));
       }
-    }
-    for (Predecessor one : predecessors.givenUp()) {
-      warnings.add(
-          ("`%s`: the rows that the version which ended at %d is still waiting on after %d do not"
-                  + " come. Its waits have no known end, and too many such versions have followed")
-              .formatted(program.name(), one.until(), from));
     }
     return warnings;
   }

@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
  *
  * @param origin of the program, so that a later one of the same name is left alone
  * @param at empty if the fleet is to choose
+ * @param handover false if the author gives up the rows that fall between the earlier versions and this one
  */
 public record NewSource(
     String name,
@@ -35,11 +36,16 @@ public record NewSource(
     LocalWork localWork,
     OptionalLong at,
     String author,
-    long madeAt)
+    long madeAt,
+    boolean handover)
     implements Revision {
   /** Ends the refusal of a source that needs a later schema, and would not be the same under it. */
   public static final String OTHER_MEANING =
       ". It counts whole facts or names all their columns, so check first what it means there";
+
+  public NewSource(String name, long origin, String source, int schemaRevision, LocalWork localWork, OptionalLong at, String author, long madeAt) {
+    this(name, origin, source, schemaRevision, localWork, at, author, madeAt, true);
+  }
 
   @Override
   public String relation() {
@@ -55,8 +61,19 @@ public record NewSource(
     boolean same =
         program.source().equals(source)
             && program.options().localWork() == localWork
-            && at.orElse(since) == since;
+            && at.orElse(since) == since
+            && (handover || hasNothingToGiveUp(program));
     return same ? Optional.of(new ReplaceOutcome.Done(since, List.of(name))) : Optional.empty();
+  }
+
+  /** A replacement makes a version for each table that is scheduled after it, and those do take over. */
+  private static boolean hasNothingToGiveUp(Deployment program) {
+    long lastMade = program.history().getLast().madeAt();
+    return program.versionRuns().stream().allMatch(run -> run.startPoint().scope().predecessors().isEmpty())
+        || program.history().reversed().stream()
+            .filter(version -> version.cause().isReplacement())
+            .limit(1)
+            .anyMatch(version -> version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER && version.madeAt() == lastMade);
   }
 
   @Override
@@ -125,9 +142,8 @@ public record NewSource(
     var warnings = new ArrayList<>(draft.warnings());
     warnings.add(
         ("`%s` was suspended, and its earlier rules must still be evaluated for the rows that they"
-                + " owe. If they get it suspended again, resume it with larger `quotas`, or remove it"
-                + " and add the new rules with a `start`")
-            .formatted(name));
+                + " owe. If they get it suspended again, resume it with larger `quotas`, or %s")
+            .formatted(name, program.earlierRuns().isEmpty() ? "give those rows up: make this call again with `handover=false`" : "remove it and add the new rules with a `start`"));
     return new RunPlanner.Draft(program, List.copyOf(warnings));
   }
 
@@ -135,7 +151,7 @@ public record NewSource(
     return new ProgramVersion(
         last.number() + 1,
         from,
-        ProgramVersion.Cause.REPLACED,
+        handover ? ProgramVersion.Cause.REPLACED : ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER,
         source,
         schemaRevision,
         localWork,

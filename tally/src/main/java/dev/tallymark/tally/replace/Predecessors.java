@@ -13,9 +13,8 @@ import java.util.function.LongPredicate;
  * finished with, so no number of changes makes one of them forgotten before its rows have come.
  *
  * @param chosen latest first
- * @param givenUp those whose waits have no known end, beyond the most that a run evaluates
  */
-public record Predecessors(List<Predecessor> chosen, List<Predecessor> givenUp) {
+public record Predecessors(List<Predecessor> chosen) {
   /** Rows that the versions in between do not derive are taken over from the latest so many. */
   private static final int RECENT = 8;
 
@@ -28,13 +27,11 @@ public record Predecessors(List<Predecessor> chosen, List<Predecessor> givenUp) 
       List<Predecessor> inOrder,
       long start,
       LongPredicate passedOn,
-      IntToLongFunction settledBy,
-      int maxWithoutEnd) {
+      IntToLongFunction settledBy) {
     // A version stands for the earlier ones that are alike.
     var seen = new HashSet<List<Object>>();
     var chosen = new ArrayList<Predecessor>();
-    var givenUp = new ArrayList<Predecessor>();
-    int withoutEnd = 0;
+    
     for (int i = inOrder.size() - 1; i >= 0; i--) {
       Predecessor one = inOrder.get(i);
       boolean owed = i == inOrder.size() - 1 || passedOn.test(one.until());
@@ -47,10 +44,9 @@ public record Predecessors(List<Predecessor> chosen, List<Predecessor> givenUp) 
       if (last <= start || (last == Time.FOR_EVER && !owed) || isCovered(one, last, chosen)) {
         continue;
       }
-      (last == Time.FOR_EVER && ++withoutEnd > maxWithoutEnd ? givenUp : chosen)
-          .add(one.settledBy(last));
+      chosen.add(one.settledBy(last));
     }
-    return new Predecessors(List.copyOf(chosen), List.copyOf(givenUp));
+    return new Predecessors(List.copyOf(chosen));
   }
 
   private static boolean isCovered(Predecessor one, long last, List<Predecessor> later) {

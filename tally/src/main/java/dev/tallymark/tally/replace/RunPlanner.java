@@ -68,6 +68,9 @@ final class RunPlanner {
   private static final String BESIDE_EARLIER_RULES =
       ", beside the earlier rules for the rows that those were still waiting on";
 
+  private static final String HOW_TO_GIVE_UP =
+      ". To give those rows up, replace the program with `handover=false`, even by the same text";
+
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
   private record Text(String source, int schemaRevision) {}
@@ -316,20 +319,19 @@ final class RunPlanner {
                   .orElse("")
               + (lacksSchema(result) && !fitsLaterSchema(version, program)
                   ? NewSource.OTHER_MEANING
-                  : ""));
+                  : "")
+              + (scope.predecessors().isEmpty() || lacksSchema(result) ? "" : HOW_TO_GIVE_UP));
     }
     if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
       return new Failure(
           subject + ", and a table of that time has expired with its facts. Give a later `start`");
     }
     long since = compiled.lookBack().earliest();
-    if (!compiled.lookBack().startPoint().scope().predecessors().isEmpty()) {
-      subject += BESIDE_EARLIER_RULES;
-    }
+    boolean takesOver = !compiled.lookBack().startPoint().scope().predecessors().isEmpty();
     if (!fleet.retention().hasAllSince(since)) {
       return new Failure(
-          "%s, which reads the facts from %s on, but those up to %d have expired"
-              .formatted(subject, timeText(since), fleet.retention().expiredThrough()));
+          "%s%s, which reads the facts from %s on, but those up to %d have expired%s"
+              .formatted(subject, takesOver ? BESIDE_EARLIER_RULES : "", timeText(since), fleet.retention().expiredThrough(), takesOver ? HOW_TO_GIVE_UP : ""));
     }
     ProgramOptions options =
         ProgramOptions.DEFAULT
@@ -349,7 +351,7 @@ final class RunPlanner {
                 0,
                 options)
             .withTenure(period.tenure()),
-        lineage.warnings(period, from, predecessors));
+        lineage.warnings(period, from));
   }
 
   private static boolean lacksSchema(Result<?> refused) {

@@ -1,0 +1,147 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Versions;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** The rows that an earlier version was waiting on are given up only if the author says so. */
+class OwedRowsTest {
+  private static final String ENDLESS = missing("strlen(p) * 100h");
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void theyOutlastVersionsThatAFullCatalogHasDropped() {
+    Deployment program = ann.deploy("p", missing("100h"));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    replaceAt(20, missing("2h"));
+    replaceAt(21, missing("90m"));
+    close(22);
+    dropEndedVersions();
+    replaceAt(23, missing("1h"));
+    close(200);
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v4");
+  }
+
+  @Test
+  void aReplacementThatWouldLoseThemIsRefusedUntilTheyAreGivenUp() {
+    Deployment program = expireTheFactsOfAnEndlessWait();
+
+    assertThat(ann.replace(program, missing("1h"), 60 * HOUR))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class)
+        .asString()
+        .contains("have expired", "`handover=false`");
+    assertThat(ann.now("p")).isEqualTo(program);
+
+    assertThat(ann.replaceWithoutHandover(program, missing("1h"), OptionalLong.of(60 * HOUR)))
+        .isEqualTo(done(60 * HOUR, "p"));
+    fleet.scan("B", "d000", 55 * HOUR, "arrive");
+    fleet.scan("C", "d000", 69 * HOUR + 1, "arrive");
+    replaceAt(70, missing("1m"));
+    close(200);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("B v2", "C v4");
+  }
+
+  @Test
+  void theyStillComeAfterThatRefusal() {
+    Deployment program = expireTheFactsOfAnEndlessWait();
+    ann.replace(program, missing("1h"), 60 * HOUR);
+    close(200);
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v2");
+  }
+
+  @Test
+  void theSameTextCanGiveThemUpAndThenBeResumed() {
+    Deployment program = expireTheFactsOfAnEndlessWait();
+    for (int call = 0; call < 2; call++) {
+      assertThat(ann.replaceWithoutHandover(program, missing("2h"), OptionalLong.empty()))
+          .isEqualTo(done(50 * HOUR, "p"));
+    }
+    Deployment now = ann.now("p");
+
+    assertThat(now.tenure().version()).isEqualTo(3);
+    assertThat(
+            CompiledProgram.compile(now, fleet.genesis(), now.startAfter(50 * HOUR))
+                .orElseThrow()
+                .lookBack()
+                .earliest())
+        .isGreaterThan(fleet.catalog.fleet().retention().expiredThrough());
+  }
+
+  @Test
+  void laterVersionsDoNotGoBackToRulesThatWereGivenUp() {
+    Deployment program = ann.deploy("p", missing("100h"));
+    ann.replaceWithoutHandover(program, missing("2h"), OptionalLong.of(20 * HOUR));
+    replaceAt(21, missing("1h"));
+
+    assertThat(ann.now("p").versionRuns())
+        .flatMap(run -> run.startPoint().scope().predecessors())
+        .map(Predecessor::until)
+        .containsExactly(21 * HOUR);
+  }
+
+  @Test
+  void nothingIsGivenUpByAVersionThatIsOverriddenBeforeItBegins() {
+    Deployment program = ann.deploy("p", missing("100h"));
+    fleet.scan("A", "d000", HOUR, "arrive");
+    ann.replaceWithoutHandover(program, missing("2h"), OptionalLong.of(30 * HOUR));
+    replaceAt(20, missing("3h"));
+    replaceAt(40, missing("1h"));
+    close(200);
+
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v4");
+  }
+
+  private Deployment expireTheFactsOfAnEndlessWait() {
+    ann.deploy("p", ENDLESS);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    replaceAt(10, missing("2h"));
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(20 * HOUR), OptionalLong.empty()));
+    close(50);
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThan(HOUR);
+    return ann.now("p");
+  }
+
+  private void dropEndedVersions() {
+    Deployment now = ann.now("p");
+    Versions all = now.options().versions();
+    assertThat(all.earlier()).isEmpty();
+    var last = new Versions(all.tenure(), List.of(all.stored().getLast()), List.of(), all.tablesKnown());
+    var schedule = new Change.Schedule(now.id(), now.with(now.options().withVersions(last)));
+    fleet.catalog.apply(new Change.ScheduleRuns(Optional.empty(), Optional.empty(), List.of(schedule), List.of()));
+    fleet.settle();
+    assertThat(ann.now("p").history()).hasSize(1);
+  }
+
+  private void replaceAt(int hour, String source) {
+    assertThat(ann.replace(ann.now("p"), source, hour * HOUR)).isEqualTo(done(hour * HOUR, "p"));
+  }
+
+  private void close(int hour) {
+    fleet.close(hour * HOUR, "d000", "d001");
+    fleet.world.run(10_000);
+  }
+
+  private static String missing(String window) {
+    return """
+        .decl o(parcel: symbol, at: time) .output o
+        o(p, t) :- scan{parcel: p, at: t, status: "arrive"}, !{ scan{parcel: p, at: u}, t < u, u <= t + %s }.
+        """
+        .formatted(window);
+  }
+}
