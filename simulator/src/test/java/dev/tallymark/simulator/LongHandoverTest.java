@@ -188,7 +188,6 @@ class LongHandoverTest {
   }
 
   @Test
-  
   void aWaitWithNoKnownEndOutlastsAnyNumberOfItsLike() {
     Deployment program = ann.deploy("p", missing("strlen(p) * 100h"));
     fleet.scan("A", "d000", HOUR, "arrive");

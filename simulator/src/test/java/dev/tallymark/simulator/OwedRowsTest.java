@@ -121,9 +121,11 @@ class OwedRowsTest {
     Deployment now = ann.now("p");
     Versions all = now.options().versions();
     assertThat(all.earlier()).isEmpty();
-    var last = new Versions(all.tenure(), List.of(all.stored().getLast()), List.of(), all.tablesKnown());
+    var last =
+        new Versions(all.tenure(), List.of(all.stored().getLast()), List.of(), all.tablesKnown());
     var schedule = new Change.Schedule(now.id(), now.with(now.options().withVersions(last)));
-    fleet.catalog.apply(new Change.ScheduleRuns(Optional.empty(), Optional.empty(), List.of(schedule), List.of()));
+    fleet.catalog.apply(
+        new Change.ScheduleRuns(Optional.empty(), Optional.empty(), List.of(schedule), List.of()));
     fleet.settle();
     assertThat(ann.now("p").history()).hasSize(1);
   }

@@ -1,5 +1,4 @@
 package dev.tallymark.simulator;
-import java.util.OptionalLong;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +52,10 @@ class ReplacedRunawayTest {
 
   @Test
   void ifItsRulesMustStillRunTheReplySaysSoAndNoRowIsLost() {
-    assertThat(runAwayAndReplace(WAITS, "")).singleElement().asString().contains("was suspended", "`handover=false`");
+    assertThat(runAwayAndReplace(WAITS, ""))
+        .singleElement()
+        .asString()
+        .contains("was suspended", "`handover=false`");
 
     fleet.catalog.apply(new Change.ResumeProgram(ann.now("p").id(), 9999));
     fleet.world.run(60_000);

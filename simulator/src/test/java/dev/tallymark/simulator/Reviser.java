@@ -72,11 +72,20 @@ record Reviser(ScriptedFleet fleet, String node) {
     return begin(program, source, at, true);
   }
 
-  private List<ReplaceOutcome> begin(Deployment program, String source, OptionalLong at, boolean handover) {
+  private List<ReplaceOutcome> begin(
+      Deployment program, String source, OptionalLong at, boolean handover) {
     var outcome = new ArrayList<ReplaceOutcome>();
     var request =
         new NewSource(
-            program.name(), program.origin(), source, 0, LocalWork.AT_DEPOTS, at, "ann", 0, handover);
+            program.name(),
+            program.origin(),
+            source,
+            0,
+            LocalWork.AT_DEPOTS,
+            at,
+            "ann",
+            0,
+            handover);
     fleet
         .tally(node)
         .call(tally -> tally.replacements().replace(fleet.catalogOf(node), request, outcome::add));

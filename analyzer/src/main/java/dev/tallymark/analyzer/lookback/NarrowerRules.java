@@ -1,18 +1,16 @@
 package dev.tallymark.analyzer.lookback;
+
 import static java.util.Objects.requireNonNull;
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.Optional;
-import dev.tallymark.analyzer.rewrite.Points;
-import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.ir.Printer;
-import dev.tallymark.analyzer.ir.Literals;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.PartialCalls;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
@@ -23,13 +21,17 @@ import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Shows that later rules only add conditions to old ones, and keep their negations and aggregates as they are. The old rules then derive
- * each row of the later ones from the same facts or fewer, and so no later. That is how a runaway
- * is usually mended, and its rules must not run on beside their successor.
+ * Shows that later rules only add conditions to old ones, and keep their negations and aggregates
+ * as they are. The old rules then derive each row of the later ones from the same facts or fewer,
+ * and so no later. That is how a runaway is usually mended, and its rules must not run on beside
+ * their successor.
  */
 final class NarrowerRules {
   private static final int MAX_STEPS = 2_000;
@@ -51,7 +53,7 @@ final class NarrowerRules {
 
   private boolean isNarrower(String name) {
     List<Rule> oldRules = old.needs().dependencies().rules(name);
-    
+
     return !(next.program().relations().get(name) instanceof Relation later)
         || (later.kind().equals(old.program().relation(name).kind())
             && next.needs().dependencies().rules(name).stream()
@@ -63,7 +65,10 @@ final class NarrowerRules {
     var images = new HashMap<Variable, Term>();
     List<Literal> wanted =
         wide.body().stream()
-            .sorted(Comparator.<Literal, Boolean>comparing(literal -> !(literal instanceof Literal.Atom)).thenComparing(literal -> !(literal instanceof Literal.Point)))
+            .sorted(
+                Comparator.<Literal, Boolean>comparing(
+                        literal -> !(literal instanceof Literal.Atom))
+                    .thenComparing(literal -> !(literal instanceof Literal.Point)))
             .toList();
     return matches(wide.head().arguments(), rule.head().arguments(), images)
         && follows(wanted, rule.body(), images);
@@ -77,8 +82,10 @@ final class NarrowerRules {
     List<Literal> rest = wanted.subList(1, wanted.size());
     for (Literal found : body) {
       var more = new HashMap<>(images);
-      if (++steps <= MAX_STEPS && matches(first, found, more)
-          && (!(first instanceof Literal.Point point) || isDecidedAlike(point, (Literal.Point) found, body, more))
+      if (++steps <= MAX_STEPS
+          && matches(first, found, more)
+          && (!(first instanceof Literal.Point point)
+              || isDecidedAlike(point, (Literal.Point) found, body, more))
           && follows(rest, body, more)) {
         return true;
       }
@@ -107,7 +114,13 @@ final class NarrowerRules {
     }
     List<Wait> laterNeed = needOf(next, later).orElse(List.of());
     return need.stream()
-        .allMatch(wait -> laterNeed.stream().anyMatch(other -> namesADepotIf(depotsOf(other, later), depotsOf(wait, point), images) && endsNoLater(wait, other, body, images)));
+        .allMatch(
+            wait ->
+                laterNeed.stream()
+                    .anyMatch(
+                        other ->
+                            namesADepotIf(depotsOf(other, later), depotsOf(wait, point), images)
+                                && endsNoLater(wait, other, body, images)));
   }
 
   private static Optional<List<Wait>> needOf(Analysis analysis, Literal.Point point) {
@@ -134,20 +147,26 @@ final class NarrowerRules {
     return new Literal.Negation(point.outer(), AwaitedDepots.bodyOf(wait), point.span());
   }
 
-  private static boolean namesADepotIf(Literal.Point later, Literal.Point earlier, Map<Variable, Term> images) {
+  private static boolean namesADepotIf(
+      Literal.Point later, Literal.Point earlier, Map<Variable, Term> images) {
     var outer = new HashMap<>(images);
     outer.keySet().retainAll(earlier.outer());
     return later.body().isEmpty() || matchesInside(earlier, later, outer);
   }
 
-  private boolean endsNoLater(Wait wait, Wait later, List<Literal> body, Map<Variable, Term> images) {
+  private boolean endsNoLater(
+      Wait wait, Wait later, List<Literal> body, Map<Variable, Term> images) {
     if (!images.keySet().containsAll(Variables.ofTerms(wait.through()))) {
       return false;
     }
-    
+
     List<Term> times = Substitution.of(images).terms(wait.through());
     return later.through().stream()
-            .allMatch(high -> times.stream().anyMatch(low -> low.equals(high) || next.needs().provesOfWaits(body, low, high)));
+        .allMatch(
+            high ->
+                times.stream()
+                    .anyMatch(
+                        low -> low.equals(high) || next.needs().provesOfWaits(body, low, high)));
   }
 
   private boolean isProved(Operator operator, Term left, Term right, List<Literal> body) {
@@ -196,7 +215,8 @@ final class NarrowerRules {
   }
 
   /** Its own variables may only be renamed, or the two would range over other bindings. */
-  private static boolean matchesInside(Literal.Point wanted, Literal.Point found, Map<Variable, Term> images) {
+  private static boolean matchesInside(
+      Literal.Point wanted, Literal.Point found, Map<Variable, Term> images) {
     if (!matchInOrder(wanted.body(), found.body(), images)) {
       return false;
     }
@@ -212,9 +232,11 @@ final class NarrowerRules {
     return true;
   }
 
-  private static boolean matchInOrder(List<Literal> wanted, List<Literal> found, Map<Variable, Term> images) {
+  private static boolean matchInOrder(
+      List<Literal> wanted, List<Literal> found, Map<Variable, Term> images) {
     return wanted.size() == found.size()
-        && IntStream.range(0, wanted.size()).allMatch(i -> matches(wanted.get(i), found.get(i), images));
+        && IntStream.range(0, wanted.size())
+            .allMatch(i -> matches(wanted.get(i), found.get(i), images));
   }
 
   private static List<Term> termsOf(Literal.Aggregate aggregate) {

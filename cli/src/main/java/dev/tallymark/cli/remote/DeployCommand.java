@@ -66,7 +66,8 @@ public final class DeployCommand extends RemoteCommand {
 
   @Option(
       names = "--no-handover",
-      description = "With --replace: gives up the rows that the earlier versions are still waiting on.")
+      description =
+          "With --replace: gives up the rows that the earlier versions are still waiting on.")
   private boolean noHandover;
 
   @Override

@@ -189,8 +189,7 @@ public final class LostChanges {
   private boolean isFromBeforeTheGap(Deployment program) {
     boolean mayBeReplacedSince =
         program.id() > parting().after()
-            && program.history().stream()
-                .anyMatch(it -> it.cause().isReplacement());
+            && program.history().stream().anyMatch(it -> it.cause().isReplacement());
     return program.origin() <= parting().after() && !mayBeReplacedSince;
   }
 

@@ -109,7 +109,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
           long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
           check.accept(run, since);
           RetentionCalls.requireFactsSince(session, since, advice(run, adviceOnExpiry));
- requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
+          requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
         });
   }
 
@@ -149,7 +149,8 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
     return run.startPoint().scope().predecessors().isEmpty()
         ? adviceOnExpiry
         : "It also reads for the rows that earlier versions were still waiting on. To give those up,"
-            + " put its text again with `replace=true&handover=false`. " + adviceOnExpiry;
+            + " put its text again with `replace=true&handover=false`. "
+            + adviceOnExpiry;
   }
 
   private void planFromProgress(

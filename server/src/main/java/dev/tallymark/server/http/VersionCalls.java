@@ -150,7 +150,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     }
     OptionalLong at = StartJson.time(exchange, "start");
     boolean handover = flag(exchange, "handover", true);
- boolean same = source.equals(program.source());
+    boolean same = source.equals(program.source());
     boolean forced = ProgramCalls.isForced(exchange);
     FleetProfile fleet =
         same ? FleetProfile.UNKNOWN : session.ask(it -> it.role().profile(program.priority()));
@@ -177,7 +177,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                   accepted.localWork(),
                   at,
                   exchange.bearer().name(),
-                  System.currentTimeMillis(), handover);
+                  System.currentTimeMillis(),
+                  handover);
           if (!same) {
             programs.planRoom().require(session, accepted.compiled().plan());
           }
@@ -254,7 +255,11 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       ObjectNode json =
           list.addObject()
               .put("version", version.number())
-              .put("cause", version.cause().isReplacement() ? "replaced" : version.cause().name().toLowerCase(Locale.ROOT))
+              .put(
+                  "cause",
+                  version.cause().isReplacement()
+                      ? "replaced"
+                      : version.cause().name().toLowerCase(Locale.ROOT))
               .put("handover", version.cause() != ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER)
               .put("author", version.author())
               .put("made_at", version.madeAt() == 0 ? null : (Long) version.madeAt())

@@ -255,8 +255,7 @@ public final class Ask {
 
   private Caller.Accepted plan(StartPoint from) {
     Predecessors predecessors =
-        Predecessors.of(
-            ended, from.start(), _ -> true, place -> ended.get(place).settledBy());
+        Predecessors.of(ended, from.start(), _ -> true, place -> ended.get(place).settledBy());
     var scope =
         new RunScope(
             Math.max(period.until(), -LookBack.LAST_CLOCK - 1),

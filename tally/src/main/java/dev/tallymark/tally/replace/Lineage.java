@@ -1,8 +1,4 @@
 package dev.tallymark.tally.replace;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.SortedMap;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,14 +14,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Chooses the {@link Predecessors} of one program's runs, which are planned in order of time. */
 final class Lineage {
   /** What a version leaves to the next, as the {@link Boundary} between them says. */
   record Legacy(long settledBy, List<String> outputsWithGap) {}
-
-  
 
   private static final Legacy UNKNOWN = new Legacy(Time.FOR_EVER, List.of());
 
@@ -79,7 +77,8 @@ final class Lineage {
         String source = one.source().isEmpty() ? run.source() : one.source();
         dropped.put(
             one.until(),
-            new Predecessor(source, one.schemaRevision(), one.tables(), one.until(), one.settledBy()));
+            new Predecessor(
+                source, one.schemaRevision(), one.tables(), one.until(), one.settledBy()));
       }
     }
   }
@@ -108,17 +107,22 @@ final class Lineage {
     var all = new ArrayList<>(dropped.values());
     for (Timeline.Period one : periods.subList(0, placeOf(period))) {
       ProgramVersion old = one.version();
-      all.add(new Predecessor(old.source(), old.schemaRevision(), old.tables(), one.tenure().until()));
+      all.add(
+          new Predecessor(old.source(), old.schemaRevision(), old.tables(), one.tenure().until()));
     }
     long givenUp = givenUpThrough(period);
     List<Predecessor> earlier =
-        all.stream().filter(one -> one.until() > givenUp).map(one -> seenFrom(version, one)).toList();
+        all.stream()
+            .filter(one -> one.until() > givenUp)
+            .map(one -> seenFrom(version, one))
+            .toList();
     int firstPlace = all.size() - earlier.size() - dropped.size();
     return Predecessors.of(
         earlier,
         from,
         until -> until <= forgottenThrough || passedOn.contains(until),
-        i -> firstPlace + i < 0 ? earlier.get(i).settledBy() : legacyAt(firstPlace + i).settledBy());
+        i ->
+            firstPlace + i < 0 ? earlier.get(i).settledBy() : legacyAt(firstPlace + i).settledBy());
   }
 
   private static Predecessor seenFrom(ProgramVersion version, Predecessor old) {

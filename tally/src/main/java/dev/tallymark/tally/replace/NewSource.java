@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
  *
  * @param origin of the program, so that a later one of the same name is left alone
  * @param at empty if the fleet is to choose
- * @param handover false if the author gives up the rows that fall between the earlier versions and this one
+ * @param handover false if the author gives up the rows that fall between the earlier versions and
+ *     this one
  */
 public record NewSource(
     String name,
@@ -43,7 +44,15 @@ public record NewSource(
   public static final String OTHER_MEANING =
       ". It counts whole facts or names all their columns, so check first what it means there";
 
-  public NewSource(String name, long origin, String source, int schemaRevision, LocalWork localWork, OptionalLong at, String author, long madeAt) {
+  public NewSource(
+      String name,
+      long origin,
+      String source,
+      int schemaRevision,
+      LocalWork localWork,
+      OptionalLong at,
+      String author,
+      long madeAt) {
     this(name, origin, source, schemaRevision, localWork, at, author, madeAt, true);
   }
 
@@ -66,14 +75,21 @@ public record NewSource(
     return same ? Optional.of(new ReplaceOutcome.Done(since, List.of(name))) : Optional.empty();
   }
 
-  /** A replacement makes a version for each table that is scheduled after it, and those do take over. */
+  /**
+   * A replacement makes a version for each table that is scheduled after it, and those do take
+   * over.
+   */
   private static boolean hasNothingToGiveUp(Deployment program) {
     long lastMade = program.history().getLast().madeAt();
-    return program.versionRuns().stream().allMatch(run -> run.startPoint().scope().predecessors().isEmpty())
+    return program.versionRuns().stream()
+            .allMatch(run -> run.startPoint().scope().predecessors().isEmpty())
         || program.history().reversed().stream()
             .filter(version -> version.cause().isReplacement())
             .limit(1)
-            .anyMatch(version -> version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER && version.madeAt() == lastMade);
+            .anyMatch(
+                version ->
+                    version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER
+                        && version.madeAt() == lastMade);
   }
 
   @Override
@@ -143,7 +159,11 @@ public record NewSource(
     warnings.add(
         ("`%s` was suspended, and its earlier rules must still be evaluated for the rows that they"
                 + " owe. If they get it suspended again, resume it with larger `quotas`, or %s")
-            .formatted(name, program.earlierRuns().isEmpty() ? "give those rows up: make this call again with `handover=false`" : "remove it and add the new rules with a `start`"));
+            .formatted(
+                name,
+                program.earlierRuns().isEmpty()
+                    ? "give those rows up: make this call again with `handover=false`"
+                    : "remove it and add the new rules with a `start`"));
     return new RunPlanner.Draft(program, List.copyOf(warnings));
   }
 

@@ -24,14 +24,11 @@ public record Predecessors(List<Predecessor> chosen) {
    * @param settledBy for a place in that list, when the last row between it and the next has come
    */
   public static Predecessors of(
-      List<Predecessor> inOrder,
-      long start,
-      LongPredicate passedOn,
-      IntToLongFunction settledBy) {
+      List<Predecessor> inOrder, long start, LongPredicate passedOn, IntToLongFunction settledBy) {
     // A version stands for the earlier ones that are alike.
     var seen = new HashSet<List<Object>>();
     var chosen = new ArrayList<Predecessor>();
-    
+
     for (int i = inOrder.size() - 1; i >= 0; i--) {
       Predecessor one = inOrder.get(i);
       boolean owed = i == inOrder.size() - 1 || passedOn.test(one.until());

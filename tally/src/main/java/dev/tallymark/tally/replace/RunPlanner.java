@@ -331,7 +331,12 @@ final class RunPlanner {
     if (!fleet.retention().hasAllSince(since)) {
       return new Failure(
           "%s%s, which reads the facts from %s on, but those up to %d have expired%s"
-              .formatted(subject, takesOver ? BESIDE_EARLIER_RULES : "", timeText(since), fleet.retention().expiredThrough(), takesOver ? HOW_TO_GIVE_UP : ""));
+              .formatted(
+                  subject,
+                  takesOver ? BESIDE_EARLIER_RULES : "",
+                  timeText(since),
+                  fleet.retention().expiredThrough(),
+                  takesOver ? HOW_TO_GIVE_UP : ""));
     }
     ProgramOptions options =
         ProgramOptions.DEFAULT
