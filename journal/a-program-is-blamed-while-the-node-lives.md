@@ -23,4 +23,4 @@ yet show which program is at fault.
 of `cat` could allocate 183 MiB, most of it garbage. It now copies less, the allowance is 128 MiB, and the fuzzer holds every slice below that.
 The same run still ends with a verdict, so `cat` was not the cause, or not the only one. It is among the known issues.
 
-**What it cannot see.** A step that fills the heap within about 300 ms, or with one allocation, leaves no verdict.
+**What it cannot see.** A step that fills the heap within about 100 ms, or with one allocation, leaves no verdict.

@@ -13,8 +13,8 @@
 Deploys and questions that came together were each judged by a catalog that had none of them yet. A node now counts the plans that it has accepted until the catalog has them, and promises only its part of the room that is left.
 Beyond that a deploy gets 429 and a question 503 (`PlanRoomTest`). Each node may still pass the limit by one plan.
 
-**Still open.** The watchdog misses a step that allocates too much within about 100 ms (`SamplingWatchdogTest`, as a known bug), and does not watch a restore. It is only the backstop behind the engine's own limits, and no input that passes those is known.
-To read the meters around every step would load the management classes on every small depot, and would still say nothing of a step that ends the node. No fix was built.
+**A fast step.** The watchdog took its first reading at its second look at a step, and so missed all that was allocated in the first 200 ms. It now reads the thread's allocation when a step begins and when it ends (`SamplingWatchdogTest`).
+That costs two readings for each step, and loads the management classes at every node that runs a program. A step that ends the node before the next look still leaves no verdict, since no code runs after it.
 
 ## Attempts to break it
 By reading, one analyst's 192 questions could hold plans of 2 MiB each. Questions now have a share of the heap of their own, and get 503 beyond it (`PlanRoomTest`).

@@ -14,17 +14,22 @@ The memory quota can be exceeded by 3% of itself for each lower lane.
 **Twins that each lack a program, after expiry (K27).** A program whose first facts had expired was never evaluated afresh. The twin now resumes it from its last `progress`, as an operator would. If that works for one of the two, the twin that lacked it can be copied, which mends the other.
 `NeedlessSuspensionTest` shows that for a fault that ends after 20 s, and for the twin that can be mended while the fault lasts.
 
-**Not mended.** If the look-back of both programs has expired, or a site is written off, each twin has the only state of one program, and the two checkpoints would have to be merged.
-They differ in their arrangements and in their places in other shards' outboxes, so we did not build that. Nothing is lost, and each program goes on at one twin. `NeedlessSuspensionTest` has this as a known bug.
+**Twins that each lack a program which cannot be resumed.** Each twin had the only state of one program, and two checkpoints cannot be merged. The cause was earlier: each had saved over the checkpoint that still had both.
+Where facts may expire, or a site is written off, a twin that alone has suspended a program now keeps that checkpoint and makes no other. It vouches for nothing meanwhile, so its senders keep all that has come since.
+If the other twin cannot be copied, it starts again from its own checkpoint, after waits that double. `NeedlessSuspensionTest`, `KeptCheckpointTest` and a mutant show it.
 
-Nor is a twin mended whose watchdog has a verdict on a program that cannot be resumed. A verdict holds until the program has a new id, so each copy is suspended again. To lift it would let the program end that node again and again.
-The other twin goes on with the program. This is the first known bug of `NeedlessSuspensionTest`.
+**A verdict that never ended.** The watchdog's verdict held until the program had a new id, so every copy was suspended again. A twin now has it lifted before it starts from a copy or goes back, since the other twin has gone on with the program.
+The first trial comes at once, the next after ten minutes, and each waits twice as long, up to a week. They are counted on the disk, since each may end the node (`SamplingWatchdogTest`).
+The known bug's test is unchanged but for its watchdog, which now lifts a verdict as the real one does. With one that never does, the node may never run the program, so it cannot be a second copy.
+
+**Cost.** Until it is mended, such a twin trims neither its outboxes nor its arranged rows on disk, and a restart works through all that has come since. A program that ends one node and not its twin may end it again at each trial.
+The twin gives the checkpoint up once its disk has under 512 MiB free (128 in the critical lane), or for a write-off. If both twins do so for different programs, an operator is still needed.
 
 ## Attempts to break it
 
 `spill --seed 42` and `backlog --seed 51` ran once more, and suspended nothing. The relatives that were found are the symbols of forgotten rows (see N2) and the twins after expiry, above.
 
-**The changed test.** That known bug had been made to pass by ending its fault after 20 s. A real verdict never ends, so the test was not wrong. It is back unchanged beside the easier case, and is still a known bug.
+**The changed test.** That known bug had been made to pass by ending its fault after 20 s. A real verdict never ends, so the test was not wrong. It came back unchanged beside the easier case, and stayed a known bug until verdicts could end.
 
 **The twin that resumes a program.** With two shards, answers ahead of `progress`, rows that waited across it, and a restart at six moments around the resumption, a subscriber's old cursor got each further answer once at both nodes (`NeedlessSuspensionTest`).
 By reading, it takes the steps of a new plan, and a poll that too few nodes answer ends in a refusal. Nothing was found.

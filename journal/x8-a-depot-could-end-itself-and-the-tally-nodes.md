@@ -19,6 +19,11 @@ With a depot's token, a close just short of for ever got 400, and one for ever a
 A depot that Kafka feeds has a manual clock in a fleet on the wall clock. Its founding token could still end it, and so could any producer, by one mark with the greatest time.
 The first now gets 403, and the second is refused like any mark that is far ahead (`KafkaLossIT`).
 
+## A close far ahead
+In a fleet on a manual clock, a scanner's token could still close 1,000 years ahead, which ends a depot just as well. A token that was issued for a depot may now close at most a day past the site's time of day, whatever the clock (`AbuseIT`).
+
+**Cost.** Played traffic that runs further ahead needs the founding token or the admin's. So does a Kafka source that plays it.
+
 ## What stays open
-In a fleet whose clock is manual, the founding token can still close its depot for ever (`AbuseIT`, as a known bug). Refusing that would protect nothing. A manual clock means that the depot's clients say what time it is,
-so any of its tokens may close 1,000 years ahead, which ends the depot just as well, and the fleet has no clock by which to call that wrong. Whoever plays recorded traffic also ends its input in this way.
+In a fleet whose clock is manual, the founding token can still close its depot for ever (`AbuseIT`, as a known bug). Whoever plays recorded traffic ends its input with exactly that call and that token, and the reproductions of D6 and N2 require its 200.
+Nothing in the request or the fleet tells a thief's call from theirs, so no rule can refuse the one and take the other. The operator can keep that token from the scanners, or revoke it.

@@ -186,6 +186,12 @@ public final class Blob {
       pieces.backTo(ends.isEmpty() ? 0 : ends.getLast());
     }
 
+    /** Takes back all that was added. The old value stands. */
+    public void discard() {
+      marked = 0;
+      backToMark();
+    }
+
     /** A reader gets these sections first, and then those that were added. */
     public void commit(List<Section> leading) {
       leading.forEach(this::add);

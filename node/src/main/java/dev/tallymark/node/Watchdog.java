@@ -36,6 +36,12 @@ public interface Watchdog {
     Invariant.check(false, what);
   }
 
-  /** Why the subject must not run on this node again, in words for its author. */
+  /**
+   * Another node has gone on running the subject, so it may deserve a further trial here. The
+   * verdict is lifted unless the last trial was too recent.
+   */
+  default void reconsider(long subject) {}
+
+  /** Why the subject must not run on this node, in words for its author. */
   Optional<String> verdict(long subject);
 }

@@ -90,9 +90,8 @@ class NeedlessSuspensionTest {
     assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
   }
 
-  /** t0 may never run `missing` under its present id, and it is too late to give it another. */
+  /** It is too late to give `missing` another id, and nobody but the node lifts t0's verdict. */
   @Test
-  @KnownBug("the twins still each lack a program")
   void theyAreMendedAlsoOnceTheFirstFactsHaveExpired() {
     ScriptedFleet fleet = twins();
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
@@ -101,8 +100,8 @@ class NeedlessSuspensionTest {
     fleet.scan("lost", "d000", HOUR, "arrive");
     fleet.close(5 * HOUR, "d000");
     fleet.world.run(45_000);
-    fleet.tally("t0").watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
-    fleet.tally("t1").watchWith(new VerdictTest.Blaming(Set.of(quiet.mark())));
+    fleet.tally("t0").watchWith(VerdictTest.Lifting.of(missing));
+    fleet.tally("t1").watchWith(VerdictTest.Lifting.of(quiet));
     List.of("t0", "t1").forEach(node -> restart(fleet, node));
     fleet.world.run(90_000);
 
@@ -140,7 +139,6 @@ class NeedlessSuspensionTest {
 
   /** Both look back a day, and facts are kept for two hours. */
   @Test
-  @KnownBug("the twins still each lack a program")
   void andEvenIfNeitherCanBeResumed() {
     assertMendedAfterExpiry(ScriptedFleet.QUIET.replace("1h", "23h"));
   }

@@ -11,6 +11,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.node.fleet.Deployment;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +35,28 @@ class VerdictTest {
     @Override
     public Optional<String> verdict(long subject) {
       return Optional.of(REASON).filter(_ -> subjects.contains(subject));
+    }
+  }
+
+  /** The same, but like a real watchdog it lifts a first verdict when it is asked to reconsider. */
+  record Lifting(Blaming verdicts) implements Watchdog {
+    static Lifting of(Deployment blamed) {
+      return new Lifting(new Blaming(new HashSet<>(Set.of(blamed.mark()))));
+    }
+
+    @Override
+    public <T> T watch(long subject, long stateBytes, Supplier<T> step) {
+      return verdicts.watch(subject, stateBytes, step);
+    }
+
+    @Override
+    public void reconsider(long subject) {
+      verdicts.subjects.remove(subject);
+    }
+
+    @Override
+    public Optional<String> verdict(long subject) {
+      return verdicts.verdict(subject);
     }
   }
 

@@ -237,12 +237,36 @@ final class Berth {
     }
     Losses.cures(fleet, lacks.lost()).forEach(propose);
     repair.look(running.isSettled() ? running.suspendedAlone() : List.of(), twins());
+    List<Long> overdue = repair.takeOverdue();
     // A fresh evaluation would lack what a site that is written off had sent.
     if (fleet.sites().values().stream().noneMatch(Site::isWrittenOff)) {
-      List<Long> overdue = repair.takeOverdue();
       Losses.cures(fleet, overdue).forEach(propose);
       Losses.partlyExpired(fleet, overdue).forEach(resume);
     }
+    if (!overdue.isEmpty()) {
+      goBackFor(running.keptInCheckpoint().stream().filter(overdue::contains).toList());
+    }
+  }
+
+  /** Starts the twin again from its own checkpoint, which still has these programs. */
+  private void goBackFor(List<Long> programs) {
+    if (!store.isLent() && liftVerdicts(programs)) {
+      LOG.warn("{} goes back to its checkpoint, to run {} again", shard, programs);
+      stop();
+      start();
+    }
+  }
+
+  /** The other twin has gone on with these programs. Says whether any of them may now run here. */
+  private boolean liftVerdicts(List<Long> programs) {
+    boolean any = false;
+    for (Deployment program : fleet.programs().values()) {
+      if (programs.contains(program.id())) {
+        host.watchdog().reconsider(program.mark());
+        any |= host.watchdog().verdict(program.mark()).isEmpty();
+      }
+    }
+    return any;
   }
 
   private void consider(String from, Note.Offer offer) {
@@ -285,6 +309,7 @@ final class Berth {
   }
 
   private void startFromStaged() {
+    twin().map(Twin::suspendedAlone).ifPresent(this::liftVerdicts);
     stop();
     store.installStaged();
     start();

@@ -87,6 +87,18 @@ class AbuseIT {
   }
 
   @Test
+  void norCloseItFarAheadUnderAManualClock() throws Exception {
+    Node depot = cluster.node("d000-a");
+    Node scanner = depot.as(token("scanner-8", "\"depot\", \"depot\": \"d000\""));
+    String through = "{\"through\": %d, \"streams\": [\"customs\"]}";
+    long now = System.currentTimeMillis();
+    for (long days : List.of(2L, 300_000L)) {
+      scanner.insist("POST", "/v1/close", through.formatted(now + days * 86_400_000)).is(400);
+    }
+    scanner.insist("POST", "/v1/close", through.formatted(now + 3_600_000)).is(200);
+  }
+
+  @Test
   void forbiddenCallsTakeLittleOfTheAuditLog() throws Exception {
     Node monitor = admin.as(token("flood", "\"monitor\""));
     for (int i = 0; i < 20; i++) {

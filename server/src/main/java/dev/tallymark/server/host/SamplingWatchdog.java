@@ -5,6 +5,7 @@ import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks at the steps under way ten times a second, from a thread of its own. When one has used too
- * much, the verdict is written at once, while the node still lives. So a step costs no I/O, and
- * nothing is inferred from a death.
+ * Looks at the steps under way ten times a second, from a thread of its own, and at what each has
+ * allocated when it ends. When one has used too much, the verdict is written at once, while the
+ * node still lives. So a step costs no I/O, and nothing is inferred from a death.
  *
  * <p>It goes by the processor time and the allocation of the step's own thread. Neither grows while
  * the process is paused, collects garbage, waits for its disk or runs another program.
@@ -50,7 +51,7 @@ public final class SamplingWatchdog implements Watchdog {
   private static final String DEFECT =
       "; this is a defect in Tallymark, and simpler rules may pass";
 
-  /** Loaded only when a step is first seen twice, which on most nodes is never. */
+  /** Loaded with the first step, so never at a node that runs no program. */
   private static final class Meters {
     static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   }
@@ -59,9 +60,9 @@ public final class SamplingWatchdog implements Watchdog {
   private static final class Step {
     final long subject;
     final long stateBytes;
+    final long firstAllocatedBytes = Meters.THREADS.getCurrentThreadAllocatedBytes();
     int sightings;
     long firstCpuNanos;
-    long firstAllocatedBytes;
 
     Step(long subject, long stateBytes) {
       this.subject = subject;
@@ -94,7 +95,8 @@ public final class SamplingWatchdog implements Watchdog {
   @Override
   public <T> T watch(long subject, long stateBytes, Supplier<T> step) {
     Worker worker = current.get();
-    worker.step = new Step(subject, stateBytes);
+    var watched = new Step(subject, stateBytes);
+    worker.step = watched;
     if (asleep) {
       asleep = false;
       LockSupport.unpark(sampler);
@@ -109,6 +111,7 @@ public final class SamplingWatchdog implements Watchdog {
       throw broken;
     } finally {
       worker.step = null;
+      judge(watched, 0, Meters.THREADS.getCurrentThreadAllocatedBytes());
     }
   }
 
@@ -120,6 +123,11 @@ public final class SamplingWatchdog implements Watchdog {
   @Override
   public Optional<String> verdict(long subject) {
     return verdicts.get(subject);
+  }
+
+  @Override
+  public void reconsider(long subject) {
+    verdicts.liftIfDue(subject, Instant.now());
   }
 
   private synchronized Worker register() {
@@ -147,7 +155,7 @@ public final class SamplingWatchdog implements Watchdog {
   @SuppressWarnings("ReferenceEquality") // Each step is a new object.
   private void sample(Worker worker) {
     Step step = worker.step;
-    if (step == null || ++step.sightings < 2) {
+    if (step == null) {
       return;
     }
     long cpuNanos = Meters.THREADS.getThreadUserTime(worker.thread.threadId());
@@ -156,22 +164,19 @@ public final class SamplingWatchdog implements Watchdog {
       // The readings may include the next step, which may be another program's.
       return;
     }
-    if (step.sightings == 2) {
+    if (step.sightings++ == 0) {
       step.firstCpuNanos = cpuNanos;
-      step.firstAllocatedBytes = allocatedBytes;
     }
     boolean wasClean = verdicts.get(step.subject).isEmpty();
-    judge(
-        step,
-        TimeUnit.NANOSECONDS.toMillis(cpuNanos - step.firstCpuNanos),
-        allocatedBytes - step.firstAllocatedBytes);
+    judge(step, TimeUnit.NANOSECONDS.toMillis(cpuNanos - step.firstCpuNanos), allocatedBytes);
     if (wasClean && verdicts.get(step.subject).isPresent()) {
       // A verdict means a defect, and this says where to look for it.
       LOG.error("the step was at {}", List.of(worker.thread.getStackTrace()));
     }
   }
 
-  private void judge(Step step, long cpuMillis, long allocatedBytes) {
+  private void judge(Step step, long cpuMillis, long allocatedByThread) {
+    long allocatedBytes = allocatedByThread - step.firstAllocatedBytes;
     if (allocatedBytes > limits.allocatedBytes + ALLOCATED_PER_STATE_BYTE * step.stateBytes) {
       verdicts.put(step.subject, "one step of it took " + (allocatedBytes >> 20) + " MiB" + DEFECT);
     }

@@ -1,6 +1,7 @@
 package dev.tallymark.server.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +26,13 @@ import org.slf4j.LoggerFactory;
 final class VerdictFiles {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictFiles.class);
   private static final Duration STRIKE_LIFE = Duration.ofHours(1);
+
+  /**
+   * A trial may end the node, so the second comes after this time, and each waits twice as long.
+   */
+  private static final Duration FIRST_TRIAL_PAUSE = Duration.ofMinutes(10);
+
+  private static final int MOST_DOUBLINGS = 10;
 
   private final Path directory;
   private final Map<Long, String> reasons = new ConcurrentHashMap<>();
@@ -52,8 +62,36 @@ final class VerdictFiles {
   void put(long subject, String reason) {
     if (reasons.putIfAbsent(subject, reason) == null) {
       write(Long.toHexString(subject), reason);
-      LOG.error("{} will not run on this node again: {}", Long.toHexString(subject), reason);
+      LOG.error("{} must not run on this node: {}", Long.toHexString(subject), reason);
     }
+  }
+
+  /** The trials are counted on the disk, since each may end the node. */
+  void liftIfDue(long subject, Instant now) {
+    if (get(subject).isEmpty()) {
+      return;
+    }
+    String name = Long.toHexString(subject);
+    Path trials = directory.resolve(name + ".trials");
+    try {
+      List<String> earlier = Files.exists(trials) ? Files.readAllLines(trials) : List.of();
+      if (!earlier.isEmpty() && now.isBefore(nextTrial(earlier))) {
+        return;
+      }
+      String all =
+          Stream.concat(earlier.stream(), Stream.of(now.toString())).collect(joining("\n"));
+      FleetDir.write(trials, all.getBytes(UTF_8));
+      Files.deleteIfExists(directory.resolve(name));
+      reasons.remove(subject);
+      LOG.warn("{} may run on this node again, since another node has gone on with it", name);
+    } catch (IOException | DateTimeParseException e) {
+      LOG.warn("cannot lift the verdict on {}: {}", name, e.toString());
+    }
+  }
+
+  private static Instant nextTrial(List<String> earlier) {
+    long multiple = 1L << Math.min(earlier.size() - 1, MOST_DOUBLINGS);
+    return Instant.parse(earlier.getLast()).plus(FIRST_TRIAL_PAUSE.multipliedBy(multiple));
   }
 
   /** Notes a failure, and says whether the subject had another shortly before. */

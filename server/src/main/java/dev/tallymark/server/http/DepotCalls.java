@@ -11,6 +11,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What scanners and auditors ask of a depot. */
 final class DepotCalls {
+  private static final long SCANNER_AHEAD_MILLIS = Duration.ofDays(1).toMillis();
+
   static final int MAX_FACTS_BYTES = 16 << 20;
 
   private static final int MAX_CLOSE_BYTES = 64 << 10;
@@ -255,6 +258,8 @@ final class DepotCalls {
       closeAhead(exchange, through, streams);
     } else if (through == Time.FOR_EVER && !exchange.bearer().isAdmin()) {
       closeForEver(exchange, gate, streams);
+    } else if (isScanner(exchange.bearer()) && through > System.currentTimeMillis()) {
+      closeNearlyNow(exchange, through, streams);
     } else {
       close(exchange, through, streams);
     }
@@ -269,9 +274,9 @@ final class DepotCalls {
         new Problem(
             403,
             "A close for ever cannot be undone, and takes the admin's token. Nothing was done.");
-    boolean isScanner = !exchange.bearer().equals(Bearer.forEver(depot, new Grant.Depot(depot)));
+
     exchange.remarks().put("through", Time.FOR_EVER);
-    boolean forbidden = isScanner || fleetIsOnWallClock.getAsBoolean();
+    boolean forbidden = isScanner(exchange.bearer()) || fleetIsOnWallClock.getAsBoolean();
     gate.audit(exchange, forbidden);
     if (forbidden) {
       throw refusal;
@@ -288,6 +293,30 @@ final class DepotCalls {
               }
               gate.whenNoteIsDurable(exchange, _ -> close(exchange, Time.FOR_EVER, streams));
             });
+  }
+
+  /** A scanner's close is held to the site's time of day even where played traffic is not. */
+  private void closeNearlyNow(Exchange exchange, long through, List<Integer> streams) {
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().readClock(done),
+            reply -> {
+              if (!(reply instanceof Depot.ClockState clock)) {
+                throw problem(reply);
+              }
+              if (through > clock.now() + SCANNER_AHEAD_MILLIS) {
+                throw new Problem(
+                    400,
+                    "Nothing was done: a scanner's token may close at most a day ahead of the time of day, which is %d."
+                        .formatted(clock.now()));
+              }
+              close(exchange, through, streams);
+            });
+  }
+
+  /** Whether the token was issued for this depot, and is not the one that it was founded with. */
+  private boolean isScanner(Bearer bearer) {
+    return !bearer.isAdmin() && !bearer.equals(Bearer.forEver(depot, new Grant.Depot(depot)));
   }
 
   private void close(Exchange exchange, long through, List<Integer> streams) {

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
-import dev.tallymark.server.KnownBug;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -60,9 +61,7 @@ class SamplingWatchdogTest {
     over.complete(true);
   }
 
-  /** Its first two looks at a step, 100 ms apart, only take the readings to compare with. */
   @Test
-  @KnownBug("a fast step is blamed")
   void soIsAStepThatTakesTheMemoryAtOnce() {
     start()
         .watch(
@@ -104,6 +103,30 @@ class SamplingWatchdogTest {
     assertThat(start().verdict(GUILTY)).isEmpty();
     fails(start(), GUILTY, step);
     assertThat(start().verdict(GUILTY).orElseThrow()).contains("invariant");
+  }
+
+  @Test
+  void aVerdictIsLiftedAtOnceAndThenEverMoreRarelyAcrossRestarts() {
+    Instant first = Instant.parse("2027-01-01T00:00:00Z");
+    var liftedAtMinutes = new ArrayList<Integer>();
+    for (int minute = 0; minute <= 100; minute += 5) {
+      var verdicts = new VerdictFiles(data.resolve("verdicts"));
+      verdicts.put(GUILTY, "it ended the node");
+      verdicts.liftIfDue(GUILTY, first.plusSeconds(60L * minute));
+      assertThat(start().verdict(GUILTY)).isEqualTo(verdicts.get(GUILTY));
+      if (verdicts.get(GUILTY).isEmpty()) {
+        liftedAtMinutes.add(minute);
+      }
+    }
+    assertThat(liftedAtMinutes).containsExactly(0, 10, 30, 70);
+  }
+
+  @Test
+  void theWatchdogLiftsItsVerdictWhenAsked() {
+    new VerdictFiles(data.resolve("verdicts")).put(GUILTY, "it ended the node");
+    Watchdog watchdog = start();
+    watchdog.reconsider(GUILTY);
+    assertThat(watchdog.verdict(GUILTY)).isEmpty();
   }
 
   private static void fails(Watchdog watchdog, long subject, Supplier<Boolean> step) {

@@ -234,6 +234,11 @@ final class ArrangementStore {
     retiredLogs.clear();
   }
 
+  /** The last checkpoint stands, so all its rows stay. */
+  void abandonCheckpoint() {
+    saving = null;
+  }
+
   void restore(In in) {
     nextId = in.natural();
     for (int left = in.index(); left > 0; left--) {

@@ -259,6 +259,12 @@ public final class Arrangements {
     store.endCheckpoint();
   }
 
+  /** The last checkpoint stands. */
+  public void abandonCheckpoint() {
+    savedChoices = Map.of();
+    store.abandonCheckpoint();
+  }
+
   /** To be called before any engine is made. */
   public void restore(In in) {
     store.restore(in);

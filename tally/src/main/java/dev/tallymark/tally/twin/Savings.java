@@ -8,6 +8,7 @@ import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Trails;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What follows from a checkpoint: a summary for nodes that might copy it, receipts for the shards
@@ -23,6 +24,7 @@ final class Savings {
   private FencedState durablyFenced = FencedState.NONE;
   private boolean wasWhole;
   private Trails saved = new Trails();
+  private Set<Long> programs = Set.of();
   private boolean good;
 
   /** Counts the calls of {@link #startOver}, so that a sync from before one counts for nothing. */
@@ -46,13 +48,14 @@ final class Savings {
   void committed(List<Long> leftOut) {
     byte[] holdings = Holdings.encode(given, leftOut, fenced);
     store.setHoldings(holdings);
+    Holdings durable = Holdings.decode(holdings);
+    programs = durable.programs();
     outboxes.forEach(Outbox::checkpointed);
     boolean whole = wasWhole;
     long start = starts;
     host.disk()
         .sync(
             () -> {
-              Holdings durable = Holdings.decode(holdings);
               saved = durable.trails();
               durablyFenced = durable.fenced();
               good |= whole && start == starts;
@@ -64,6 +67,11 @@ final class Savings {
     starts++;
     wasWhole = false;
     good = false;
+  }
+
+  /** Whether the last checkpoint has the program's state. */
+  boolean hasSaved(long program) {
+    return programs.contains(program);
   }
 
   FencedState durablyFenced() {

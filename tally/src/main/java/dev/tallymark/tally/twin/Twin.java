@@ -314,6 +314,17 @@ public final class Twin {
         .toList();
   }
 
+  /**
+   * Those of them that its last checkpoint still has, and that the depots might not give again. It
+   * makes no new checkpoint meanwhile, so that it can go back to that one if the other twin cannot
+   * be copied. Its senders keep all that has come since, for it does not vouch (I8).
+   */
+  public List<Long> keptInCheckpoint() {
+    return fleet.isReplayable() || !fence.isSettled() || diskRoom.isShort()
+        ? List.of()
+        : suspendedAlone().stream().filter(savings::hasSaved).toList();
+  }
+
   /** False while a write-off has not chosen this twin's state. */
   public boolean isSettled() {
     return fence.isSettled();
@@ -674,6 +685,11 @@ public final class Twin {
     @Override
     public boolean mustSaveAll() {
       return !fleet.isReplayable();
+    }
+
+    @Override
+    public boolean mustKeepLast() {
+      return !keptInCheckpoint().isEmpty();
     }
   }
 
