@@ -1,5 +1,4 @@
 package dev.tallymark.catalog;
-import dev.tallymark.node.fleet.RemovedNames;
 
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
@@ -9,6 +8,7 @@ import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.node.fleet.PlanBodies;
+import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -46,7 +46,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final String KEY = "b";
   private static final char TABLE = 'r';
   private static final char FENCE = 'f';
-private static final char REMOVED_NAME = 'u';
+  private static final char REMOVED_NAME = 'u';
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
@@ -137,7 +137,9 @@ private static final char REMOVED_NAME = 'u';
             patch(base.blinding().caps(), CAP, DisclosureCap::read)),
         new Revisions(
             patch(base.revisions().tables(), TABLE, StaticTable::read),
-            patch(base.revisions().fences(), FENCE, AnswerFence::read), new RemovedNames(patch(base.revisions().removed().versions(), REMOVED_NAME, In::natural))),
+            patch(base.revisions().fences(), FENCE, AnswerFence::read),
+            new RemovedNames(
+                patch(base.revisions().removed().versions(), REMOVED_NAME, In::natural))),
         membership == null ? base.membership() : Membership.read(new In(membership)));
   }
 
@@ -205,7 +207,12 @@ private static final char REMOVED_NAME = 'u';
         before.revisions().tables(), after.revisions().tables(), TABLE, StaticTable::write, items);
     compare(
         before.revisions().fences(), after.revisions().fences(), FENCE, AnswerFence::write, items);
-compare(before.revisions().removed().versions(), after.revisions().removed().versions(), REMOVED_NAME, (version, out) -> out.natural(version), items);
+    compare(
+        before.revisions().removed().versions(),
+        after.revisions().removed().versions(),
+        REMOVED_NAME,
+        (version, out) -> out.natural(version),
+        items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
     }

@@ -264,8 +264,15 @@ public interface Tally {
   }
 
   /** Whether a node with a newer copy of the catalog has shown that this program is gone. */
-  default boolean isKnownToBeRemoved(Deployment program) { return false; }
+  default boolean isKnownToBeRemoved(Deployment program) {
+    return false;
+  }
 
-/** For a node with no quorum. Calls back once, and says whether it is sure that no other program has taken this one's name. */
-default void checkName(Deployment program, Consumer<Boolean> done) { done.accept(!isKnownToBeRemoved(program)); }
+  /**
+   * For a node with no quorum. Calls back once, and says whether it is sure that no other program
+   * has taken this one's name.
+   */
+  default void checkName(Deployment program, Consumer<Boolean> done) {
+    done.accept(!isKnownToBeRemoved(program));
+  }
 }

@@ -245,10 +245,13 @@ public final class TallyNode implements Tally {
 
   @Override
   public boolean isKnownToBeRemoved(Deployment program) {
-    return witnesses.haveSeenRemoved(program.origin()); }
+    return witnesses.haveSeenRemoved(program.origin());
+  }
 
-@Override
-public void checkName(Deployment program, Consumer<Boolean> done) { replacements.checkName(program, done); }
+  @Override
+  public void checkName(Deployment program, Consumer<Boolean> done) {
+    replacements.checkName(program, done);
+  }
 
   @Override
   public List<Relation> outputs(Deployment program) {

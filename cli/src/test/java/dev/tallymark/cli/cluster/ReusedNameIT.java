@@ -3,7 +3,6 @@ package dev.tallymark.cli.cluster;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +18,6 @@ class ReusedNameIT {
       """;
 
   @Test
-  
   void thatNodeDoesNotGiveTheEarlierProgramsAnswers(@TempDir Path temp) throws Exception {
     try (Cluster cluster =
         Cluster.up(temp, "--depots", 1, "--tallies", 3, "--clock", "manual", "--proxy")) {

@@ -131,6 +131,7 @@ public final class OldTables {
   private static Revisions with(Revisions revisions, List<StaticTable> smaller) {
     var tables = new TreeMap<>(revisions.tables());
     smaller.forEach(table -> tables.put(table.key(), table));
-    return new Revisions(Collections.unmodifiableSortedMap(tables), revisions.fences(), revisions.removed());
+    return new Revisions(
+        Collections.unmodifiableSortedMap(tables), revisions.fences(), revisions.removed());
   }
 }

@@ -8,9 +8,14 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The catalog's later tables of static relations, the replacements that are under way, and the names that have been given up. */
+/**
+ * The catalog's later tables of static relations, the replacements that are under way, and the
+ * names that have been given up.
+ */
 public record Revisions(
-    SortedMap<String, StaticTable> tables, SortedMap<String, AnswerFence> fences, RemovedNames removed) {
+    SortedMap<String, StaticTable> tables,
+    SortedMap<String, AnswerFence> fences,
+    RemovedNames removed) {
   public static final Revisions NONE =
       new Revisions(Collections.emptySortedMap(), Collections.emptySortedMap(), RemovedNames.NONE);
 
@@ -84,5 +89,7 @@ public record Revisions(
     return new Revisions(tables, Collections.unmodifiableSortedMap(fewer), removed);
   }
 
-Revisions withRemoved(String program, long version) { return new Revisions(tables, fences, removed.with(program, version)); }
+  Revisions withRemoved(String program, long version) {
+    return new Revisions(tables, fences, removed.with(program, version));
+  }
 }

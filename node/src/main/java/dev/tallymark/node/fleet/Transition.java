@@ -152,17 +152,17 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition removeProgram(Fleet fleet, long id) {
     long version = fleet.version() + 1;
-var programs = new TreeMap<>(fleet.programs());
-Revisions revisions = fleet.revisions();
-for (Deployment program : fleet.programs().values()) {
-if (program.origin() == id) {
-programs.remove(program.name());
-revisions = revisions.withRemoved(program.name(), version);
-}
-}
-return programs.size() < fleet.programs().size()
-? changed(fleet.with(version, Collections.unmodifiableSortedMap(programs), revisions))
-: unchanged(fleet, true);
+    var programs = new TreeMap<>(fleet.programs());
+    Revisions revisions = fleet.revisions();
+    for (Deployment program : fleet.programs().values()) {
+      if (program.origin() == id) {
+        programs.remove(program.name());
+        revisions = revisions.withRemoved(program.name(), version);
+      }
+    }
+    return programs.size() < fleet.programs().size()
+        ? changed(fleet.with(version, Collections.unmodifiableSortedMap(programs), revisions))
+        : unchanged(fleet, true);
   }
 
   private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume, long reign) {

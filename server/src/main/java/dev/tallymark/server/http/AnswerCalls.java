@@ -34,7 +34,9 @@ final class AnswerCalls {
   void answers(Exchange exchange) {
     Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
     Optional<String> cursor = exchange.header("Last-Event-ID").filter(id -> !id.isEmpty());
-    ProgramCalls.find(session, cursor.isPresent(),
+    ProgramCalls.find(
+        session,
+        cursor.isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerStream(session, schema).start(program, cursor);
@@ -43,7 +45,9 @@ final class AnswerCalls {
 
   void page(Exchange exchange) {
     Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
-    ProgramCalls.find(session, exchange.query("after").isPresent(),
+    ProgramCalls.find(
+        session,
+        exchange.query("after").isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerPage(session, schema.get(), program).read();
@@ -52,7 +56,9 @@ final class AnswerCalls {
 
   void waiting(Exchange exchange) {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
-    ProgramCalls.find(session, false,
+    ProgramCalls.find(
+        session,
+        false,
         program ->
             session.<Optional<List<Tally.Waiting>>>await(
                 (machines, done) -> machines.role().waiting(program, done),
@@ -77,7 +83,9 @@ final class AnswerCalls {
 
   void held(Exchange exchange) {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
-    ProgramCalls.find(session, false,
+    ProgramCalls.find(
+        session,
+        false,
         program ->
             session.<Optional<Tally.Held>>await(
                 (machines, done) -> machines.role().held(program, exchange.bearer().name(), done),

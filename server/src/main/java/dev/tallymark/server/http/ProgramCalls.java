@@ -40,7 +40,7 @@ final class ProgramCalls {
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
   private static final int CONFIRM_TRIES = 2;
-private static final int NODES_NAMED = 8;
+  private static final int NODES_NAMED = 8;
 
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
@@ -83,11 +83,12 @@ private static final int NODES_NAMED = 8;
    * The program that the path names, with every change that any node has confirmed. With no quorum
    * this node's version serves, so answers flow without the catalog; but it proves no absence. It
    * is only for a program's answers, and what they wait for.
-*
-* @param hasCursor a cursor says which program is meant. Otherwise the sites must show that the name has not passed to another.
-*/
-static void find(Session<Tally> session, boolean hasCursor, Consumer<Deployment> then) {
-find(session, hasCursor, REFRESH_TRIES, then);
+   *
+   * @param hasCursor a cursor says which program is meant. Otherwise the sites must show that the
+   *     name has not passed to another.
+   */
+  static void find(Session<Tally> session, boolean hasCursor, Consumer<Deployment> then) {
+    find(session, hasCursor, REFRESH_TRIES, then);
   }
 
   /**
@@ -146,17 +147,18 @@ find(session, hasCursor, REFRESH_TRIES, then);
             + "`. GET /v1/programs lists them.");
   }
 
-  private static void find(Session<Tally> session, boolean hasCursor, int tries, Consumer<Deployment> then) {
+  private static void find(
+      Session<Tally> session, boolean hasCursor, int tries, Consumer<Deployment> then) {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
           if (named(session).orElse(null) instanceof Deployment program
               && (fresh || !session.ask(machines -> machines.role().isKnownToBeRemoved(program)))) {
-if (fresh || hasCursor) {
-then.accept(program);
-} else {
-checkName(session, program, then);
-}
+            if (fresh || hasCursor) {
+              then.accept(program);
+            } else {
+              checkName(session, program, then);
+            }
           } else if (fresh) {
             throw noSuchProgram(session);
           } else if (tries > 1) {
@@ -168,17 +170,20 @@ checkName(session, program, then);
         });
   }
 
-  private static void checkName(Session<Tally> session, Deployment program, Consumer<Deployment> then) {
-session.<Boolean>await((machines, done) -> machines.role().checkName(program, done),
-sure -> {
-if (!sure) {
-throw Problem.unavailable("it cannot reach the catalog, and the depots have not shown that this name still means the program that it knows");
-}
-then.accept(program);
-});
-}
+  private static void checkName(
+      Session<Tally> session, Deployment program, Consumer<Deployment> then) {
+    session.<Boolean>await(
+        (machines, done) -> machines.role().checkName(program, done),
+        sure -> {
+          if (!sure) {
+            throw Problem.unavailable(
+                "it cannot reach the catalog, and the depots have not shown that this name still means the program that it knows");
+          }
+          then.accept(program);
+        });
+  }
 
-void put(Exchange exchange) {
+  void put(Exchange exchange) {
     String name = exchange.path("name");
     if (!NAME.matcher(name).matches()) {
       throw new Problem(
@@ -332,9 +337,9 @@ void put(Exchange exchange) {
         added -> {
           Catalog.Outcome outcome = added.outcome();
           if (!added.uninformed().isEmpty()) {
-throw nameNotFree(change.name(), added.uninformed());
-}
-if (added.failure().isPresent()) {
+            throw nameNotFree(change.name(), added.uninformed());
+          }
+          if (added.failure().isPresent()) {
             RetentionCalls.requireFactsSince(session, change.since(), adviceOnExpiry(change));
             throw new Problem(
                 422,
@@ -392,11 +397,16 @@ if (added.failure().isPresent()) {
   }
 
   private static Problem nameNotFree(String name, List<String> uninformed) {
-return new Problem(503, "An earlier program may have been called `%s`, and too many nodes have not confirmed its removal, among them %s. Send this again once they are back, or choose another name."
-.formatted(name, String.join(", ", uninformed.subList(0, Math.min(NODES_NAMED, uninformed.size())))));
-}
+    return new Problem(
+        503,
+        "An earlier program may have been called `%s`, and too many nodes have not confirmed its removal, among them %s. Send this again once they are back, or choose another name."
+            .formatted(
+                name,
+                String.join(
+                    ", ", uninformed.subList(0, Math.min(NODES_NAMED, uninformed.size())))));
+  }
 
-private static String adviceOnExpiry(Change.AddProgram change) {
+  private static String adviceOnExpiry(Change.AddProgram change) {
     String since =
         "a `since` after the expired facts. That hides all earlier facts, so answers may differ.";
     return change.since() == Time.NEVER && change.startPoint().start() != Time.NEVER

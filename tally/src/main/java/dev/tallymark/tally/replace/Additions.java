@@ -16,33 +16,43 @@ import java.util.function.Consumer;
 
 /** Adds programs, each with a version for every table that is in force after its start. */
 record Additions(Genesis genesis, Workers workers, NameGuard names) {
-/** The name is looked at again afterwards, since it may have been given up just before the change. */
-void add(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
-Runnable plan = () -> plan(catalog, add, added -> {
-if (added.outcome() == Catalog.Outcome.CHANGED || added.outcome() == Catalog.Outcome.ALREADY_SO) {
-onceFree(add.name(), done, () -> done.accept(added));
-} else {
-done.accept(added);
-}
-});
-if (catalog.current().programs().containsKey(add.name())) {
-plan.run();
-} else {
-onceFree(add.name(), done, plan);
-}
-}
+  /**
+   * The name is looked at again afterwards, since it may have been given up just before the change.
+   */
+  void add(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
+    Runnable plan =
+        () ->
+            plan(
+                catalog,
+                add,
+                added -> {
+                  if (added.outcome() == Catalog.Outcome.CHANGED
+                      || added.outcome() == Catalog.Outcome.ALREADY_SO) {
+                    onceFree(add.name(), done, () -> done.accept(added));
+                  } else {
+                    done.accept(added);
+                  }
+                });
+    if (catalog.current().programs().containsKey(add.name())) {
+      plan.run();
+    } else {
+      onceFree(add.name(), done, plan);
+    }
+  }
 
-private void onceFree(String name, Consumer<Added> otherwise, Runnable then) {
-names.awaitFree(name, uninformed -> {
-if (uninformed.isEmpty()) {
-then.run();
-} else {
-otherwise.accept(new Added(Catalog.Outcome.UNKNOWN, Optional.empty(), uninformed));
-}
-});
-}
+  private void onceFree(String name, Consumer<Added> otherwise, Runnable then) {
+    names.awaitFree(
+        name,
+        uninformed -> {
+          if (uninformed.isEmpty()) {
+            then.run();
+          } else {
+            otherwise.accept(new Added(Catalog.Outcome.UNKNOWN, Optional.empty(), uninformed));
+          }
+        });
+  }
 
-private void plan(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
+  private void plan(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
     Fleet fleet = catalog.current();
     Consumer<Change.AddProgram> propose =
         change ->

@@ -1,10 +1,10 @@
 package dev.tallymark.tally.replace;
-import dev.tallymark.node.fleet.QuestionName;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.RevisionReport;
 import java.util.ArrayList;

@@ -26,12 +26,15 @@ import java.util.stream.LongStream;
 /** One tally node's part in giving programs new versions, and in ending the runs of old ones. */
 public final class Replacements {
   /**
- * @param failure present if it was not proposed, because its versions cannot all run
- * @param uninformed the outcome is unknown because these nodes may not have heard that the name's earlier program is gone
- */
-public record Added(Catalog.Outcome outcome, Optional<String> failure, List<String> uninformed) {
-public Added(Catalog.Outcome outcome, Optional<String> failure) { this(outcome, failure, List.of()); }
-}
+   * @param failure present if it was not proposed, because its versions cannot all run
+   * @param uninformed the outcome is unknown because these nodes may not have heard that the name's
+   *     earlier program is gone
+   */
+  public record Added(Catalog.Outcome outcome, Optional<String> failure, List<String> uninformed) {
+    public Added(Catalog.Outcome outcome, Optional<String> failure) {
+      this(outcome, failure, List.of());
+    }
+  }
 
   private static final long LOOK_MILLIS = 1_000;
   private static final long POLL_MILLIS = 1_000;
@@ -45,7 +48,7 @@ public Added(Catalog.Outcome outcome, Optional<String> failure) { this(outcome, 
 
   private final Cutover.Context context;
   private final Catalog catalog;
-private final NameGuard names;
+  private final NameGuard names;
 
   /** For each run that has finished here, by id, how many looks ago that was. */
   private Map<Long, Integer> finished = Map.of();
@@ -65,7 +68,7 @@ private final NameGuard names;
       Predicate<Lane> hasCaughtUp,
       BiFunction<Deployment, Long, OptionalLong> unknownHighWater) {
     this.catalog = catalog;
-names = new NameGuard(host, genesis.fleet(), catalog, witnesses);
+    names = new NameGuard(host, genesis.fleet(), catalog, witnesses);
     var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
     context =
         new Cutover.Context(
@@ -88,10 +91,15 @@ names = new NameGuard(host, genesis.fleet(), catalog, witnesses);
 
   /** Adds a program, with a version for each table that is in force after its start. */
   public void add(Catalog asCaller, Change.AddProgram add, Consumer<Added> done) {
-    new Additions(context.genesis(), context.workers(), names).add(asCaller, add, done); }
+    new Additions(context.genesis(), context.workers(), names).add(asCaller, add, done);
+  }
 
-/** For a node with no quorum. Calls back once, and says whether the program still has its name. */
-public void checkName(Deployment program, Consumer<Boolean> done) { names.check(program, done); }
+  /**
+   * For a node with no quorum. Calls back once, and says whether the program still has its name.
+   */
+  public void checkName(Deployment program, Consumer<Boolean> done) {
+    names.check(program, done);
+  }
 
   /** Calls back once, with the tally nodes that give no reply. */
   public void findSilentNodes(Consumer<List<String>> done) {

@@ -1,7 +1,4 @@
 package dev.tallymark.tally.replace;
-import java.util.function.BooleanSupplier;
-import java.util.function.BiPredicate;
-import java.util.LinkedHashSet;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -11,11 +8,14 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.RevisionReport;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -82,55 +82,72 @@ public final class Witnesses {
         name,
         (from, report) -> {
           reports.put(from, report);
-noteIfNewest(report);
-});
-inquire(name, reports, then);
-}
+          noteIfNewest(report);
+        });
+    inquire(name, reports, then);
+  }
 
-private void noteIfNewest(RevisionReport report) {
-if (report.contents().isPresent()
-&& report.version() > newest.map(RevisionReport::version).orElse(0L)) {
-newest = Optional.of(report);
-}
-}
+  private void noteIfNewest(RevisionReport report) {
+    if (report.contents().isPresent()
+        && report.version() > newest.map(RevisionReport::version).orElse(0L)) {
+      newest = Optional.of(report);
+    }
+  }
 
-/**
- * Asks each of the nodes until {@code take} is content with its report. Calls back once: with true as soon as
- * {@code isEnough} holds, or with false when its patience ends.
- */
-void poll(List<String> nodes, boolean withContents, long roundMillis, long patienceMillis,
- BiPredicate<String, RevisionReport> take, BooleanSupplier isEnough, Consumer<Boolean> done) {
-if (isEnough.getAsBoolean()) {
-done.accept(true);
-return;
-}
-long name = host.random().nextLong();
-var awaited = new LinkedHashSet<>(nodes);
-rounds.put(name, (from, report) -> {
-noteIfNewest(report);
-if (awaited.contains(from) && take.test(from, report)) {
-awaited.remove(from);
-if (isEnough.getAsBoolean()) {
-rounds.remove(name);
-done.accept(true);
-}
-}
-});
-askAwaited(name, awaited, withContents, roundMillis, patienceMillis / roundMillis, done);
-}
+  /**
+   * Asks each of the nodes until {@code take} is content with its report. Calls back once: with
+   * true as soon as {@code isEnough} holds, or with false when its patience ends.
+   */
+  void poll(
+      List<String> nodes,
+      boolean withContents,
+      long roundMillis,
+      long patienceMillis,
+      BiPredicate<String, RevisionReport> take,
+      BooleanSupplier isEnough,
+      Consumer<Boolean> done) {
+    if (isEnough.getAsBoolean()) {
+      done.accept(true);
+      return;
+    }
+    long name = host.random().nextLong();
+    var awaited = new LinkedHashSet<>(nodes);
+    rounds.put(
+        name,
+        (from, report) -> {
+          noteIfNewest(report);
+          if (awaited.contains(from) && take.test(from, report)) {
+            awaited.remove(from);
+            if (isEnough.getAsBoolean()) {
+              rounds.remove(name);
+              done.accept(true);
+            }
+          }
+        });
+    askAwaited(name, awaited, withContents, roundMillis, patienceMillis / roundMillis, done);
+  }
 
-private void askAwaited(long name, Set<String> awaited, boolean withContents, long roundMillis, long left, Consumer<Boolean> done) {
-if (!rounds.containsKey(name)) {
-return;
-}
-if (left == 0) {
-rounds.remove(name);
-done.accept(false);
-} else {
-awaited.forEach(node -> ask(node, name, withContents));
-host.clock().after(roundMillis, () -> askAwaited(name, awaited, withContents, roundMillis, left - 1, done));
-}
-}
+  private void askAwaited(
+      long name,
+      Set<String> awaited,
+      boolean withContents,
+      long roundMillis,
+      long left,
+      Consumer<Boolean> done) {
+    if (!rounds.containsKey(name)) {
+      return;
+    }
+    if (left == 0) {
+      rounds.remove(name);
+      done.accept(false);
+    } else {
+      awaited.forEach(node -> ask(node, name, withContents));
+      host.clock()
+          .after(
+              roundMillis,
+              () -> askAwaited(name, awaited, withContents, roundMillis, left - 1, done));
+    }
+  }
 
   /**
    * Calls back once every tally node, and both members of each open site, have replied. Builds
@@ -272,9 +289,12 @@ host.clock().after(roundMillis, () -> askAwaited(name, awaited, withContents, ro
   }
 
   private List<Site> openSites() {
-    return openSites(catalog.current()); }
+    return openSites(catalog.current());
+  }
 
-static List<Site> openSites(Fleet fleet) { return fleet.sites().values().stream().filter(Site::isOpen).toList(); }
+  static List<Site> openSites(Fleet fleet) {
+    return fleet.sites().values().stream().filter(Site::isOpen).toList();
+  }
 
   private static Stream<String> members(Site site) {
     return Stream.of(site.owner(), site.replica());
