@@ -26,16 +26,18 @@ public final class Catalogs {
   private Catalogs() {}
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
-  public static Catalog member(Host host, Genesis genesis) {
-    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
-    var follower = new Follower(host, copy);
+  public static Catalog member(Host machine, Genesis genesis) {
+var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
+var builds = new Builds(machine.clock(), copy);
+Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
+var follower = new Follower(host, copy, builds);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy);
     var survey = new Survey(host, copy, herald);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, survey, follower)
+            ? new Voter(host, copy, survey, follower, builds)
             : null;
     host.network()
         .listen(
@@ -44,7 +46,8 @@ public final class Catalogs {
               Message message = Message.decode(body);
               switch (message) {
                 case Message.Have have -> {
-                  follower.heard(from, have);
+                  builds.heard(from, have);
+follower.heard(from, have);
                   herald.heard(from, have.version());
                   if (herald.audience().contains(from)) {
                     forks.heard(from, have);
@@ -84,15 +87,17 @@ public final class Catalogs {
   /** For a depot node. It loads nothing of Raft. */
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
-    var follower = new Follower(host, copy);
-    var loan = new SiteLoan(host, copy);
+    var builds = new Builds(host.clock(), copy);
+var follower = new Follower(host, copy, builds);
+var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy);
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
               Message message = Message.decode(body);
-              follower.receiveFromTally(from, message);
-              loan.receive(from, message);
+              if (message instanceof Message.Have have) { builds.heard(from, have); }
+follower.receiveFromTally(from, message);
+loan.receive(from, message);
             });
     return follower;
   }

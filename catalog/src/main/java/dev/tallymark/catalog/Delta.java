@@ -1,4 +1,7 @@
 package dev.tallymark.catalog;
+import dev.tallymark.node.fleet.SitePause;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.Novelty;
 
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
@@ -75,7 +78,26 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         .toList();
   }
 
-  static String programItem(String name) {
+  /** Whether the node must not have this news while it runs an older build. */
+boolean hasNoveltyFor(String node) {
+return items.entrySet().stream()
+.filter(item -> item.getValue().length > 0)
+.anyMatch(item -> isNovelty(item.getKey().charAt(0), new In(item.getValue()), node));
+}
+
+private static boolean isNovelty(char kind, In item, String node) {
+return switch (kind) {
+case PROGRAM -> Novelty.isIn(Deployment.read(item));
+case TABLE -> Novelty.isIn(StaticTable.read(item));
+case SITE -> {
+Site site = Forms.readSite(item);
+yield site.nodes().contains(node) && site.status().pauseStage().filter(stage -> stage != SitePause.Stage.OVER).isPresent();
+}
+default -> false;
+};
+}
+
+static String programItem(String name) {
     return PROGRAM + name;
   }
 

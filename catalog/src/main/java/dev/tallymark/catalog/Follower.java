@@ -32,6 +32,7 @@ final class Follower implements Catalog {
 
   private final Host host;
   private final Copy copy;
+private final Builds builds;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -45,7 +46,8 @@ final class Follower implements Catalog {
   private int polled;
   private boolean syncDue;
 
-  Follower(Host host, Copy copy) {
+  Follower(Host host, Copy copy, Builds builds) {
+this.builds = builds;
     this.host = host;
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
@@ -77,7 +79,12 @@ final class Follower implements Catalog {
       host.clock().after(0, () -> done.accept(Outcome.REFUSED));
       return;
     }
-    long versionAtCall = copy.version();
+    // Here, and not only at the leader, since that may be the older node.
+if (builds.holdsUp(change)) {
+host.clock().after(RESEND_MILLIS, () -> done.accept(Outcome.UNKNOWN));
+return;
+}
+long versionAtCall = copy.version();
     long calledAt = host.clock().steadyMillis();
     Runnable submit =
         () -> {
@@ -112,7 +119,10 @@ final class Follower implements Catalog {
   }
 
   @Override
-  public Optional<String> trouble() {
+public List<String> olderNodes() { return builds.olderNodes(); }
+
+@Override
+public Optional<String> trouble() {
     return copy.trouble();
   }
 

@@ -17,11 +17,12 @@ sealed interface Message {
    * @param history the reign of the last gap in its copy's versions, or 0
    * @param refusedIds the runs for whose sake it has refused news
    * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
-   */
-  record Have(long version, long history, List<Long> refusedIds, long addedIn) implements Message {
-    Have(long version) {
-      this(version, 0, List.of(), 0);
-    }
+ * @param byOlderBuild whether its sender is of a build that does not say, as those of version 2 do not
+ */
+record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean byOlderBuild) implements Message {
+Have(long version, long history, List<Long> refusedIds, long addedIn) { this(version, history, refusedIds, addedIn, false); }
+
+    static Have ofOlderBuild(long version) { return new Have(version, 0, List.of(), 0, true); }
   }
 
   record News(Delta delta) implements Message {}
@@ -40,12 +41,8 @@ sealed interface Message {
     var out = new Out();
     switch (this) {
       case Notice _ -> out.octet(0);
-      case Have(long version, long history, List<Long> refusedIds, long addedIn) -> {
-        out.octet(1).natural(version);
-        if (history != 0 || !refusedIds.isEmpty() || addedIn != 0) {
-          out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
-        }
-      }
+      case Have(long version, long history, var refusedIds, long addedIn, boolean older) ->
+out.octet(1).natural(version).fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn).flag(!older);
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version) -> out.octet(3).natural(version);
       case Request(String origin, long id, long version, var proposal) -> {
@@ -65,8 +62,7 @@ sealed interface Message {
       case 1 -> {
         long version = in.natural();
         yield in.hasMore()
-            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed())
-            : new Have(version);
+            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed(), !(in.hasMore() && in.flag())) : Have.ofOlderBuild(version);
       }
       case 2 -> new News(Delta.read(in));
       case 3 -> new Pull(in.natural());

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import dev.tallymark.node.fleet.Novelty;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.seal.In;
@@ -73,7 +74,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
   Optional<Proposal> byOldRules() {
     Change inner = change instanceof Change.ByCaller asked ? asked.change() : change;
     return inner instanceof Change.ChargeGuesses
-            || inner instanceof Change.ShrinkTables
+            || Novelty.isIn(inner)
             || inner instanceof Change.SkipVersions
             || inner instanceof Change.BeginMerge
             || inner instanceof Change.NarrowGap

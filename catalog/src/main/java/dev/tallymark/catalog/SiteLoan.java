@@ -41,7 +41,10 @@ final class SiteLoan {
 
   private void ask() {
     if (copy.version() == 0) {
-      others(copy.fleet()).forEach(node -> send(node, new Message.Pull(0)));
+      for (String node : others(copy.fleet())) {
+send(node, copy.have()); // it says which build this is
+send(node, new Message.Pull(0));
+}
       askLater();
     }
   }

@@ -51,6 +51,7 @@ final class Voter implements Transport {
   private final Copy copy;
   private final Survey survey;
   private final Catalog catalog;
+private final Builds builds;
   private final Turns turns;
   private final Store store;
   private final RaftForms forms;
@@ -65,7 +66,8 @@ final class Voter implements Transport {
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Copy copy, Survey survey, Catalog catalog) {
+  Voter(Host host, Copy copy, Survey survey, Catalog catalog, Builds builds) {
+this.builds = builds;
     this.survey = survey;
     this.catalog = catalog;
     this.host = host;
@@ -128,7 +130,7 @@ final class Voter implements Transport {
         rejoin.allKnowCurrentRules()
             ? request.proposal()
             : request.proposal().flatMap(Proposal::byOldRules);
-    if (proposal.isEmpty() && request.proposal().isPresent()) {
+    if (request.proposal().isPresent() && (proposal.isEmpty() || builds.holdsUp(proposal.get().change()))) {
       underWay.remove(request.id());
       return;
     }

@@ -1,4 +1,6 @@
 package dev.tallymark.tally;
+import dev.tallymark.tally.disclose.DisclosureLimits;
+import java.util.function.Supplier;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -68,7 +70,7 @@ final class ShardThread {
       Kennel kennel,
       Consumer<Change> propose,
       Consumer<Deployment> resume,
-      ShardHandover handover) {
+      ShardHandover handover, Supplier<DisclosureLimits> disclosureLimits) {
     host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
@@ -87,7 +89,7 @@ final class ShardThread {
                         plans,
                         kennel,
                         store,
-                        suspendedEverywhere::contains),
+                        suspendedEverywhere::contains, disclosureLimits),
                 change -> node.clock().after(0, () -> propose.accept(change)),
                 program -> node.clock().after(0, () -> resume.accept(program)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)));

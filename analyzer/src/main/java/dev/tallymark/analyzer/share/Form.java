@@ -1,4 +1,5 @@
 package dev.tallymark.analyzer.share;
+import dev.tallymark.language.core.Functor;
 
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.language.core.Schema;
@@ -46,7 +47,18 @@ public final class Form {
     return FormReader.read(bytes, schema);
   }
 
-  void write(Out out) {
+  /** False only if it surely does not. A constant may look the same. */
+boolean mayNameWaitTime() {
+byte[] call = {FormWriter.CALL, (byte) Functor.WAIT_TIME.ordinal(), 1};
+for (int at = 0; at + call.length <= bytes.length; at++) {
+if (Arrays.equals(bytes, at, at + call.length, call, 0, call.length)) {
+return true;
+}
+}
+return false;
+}
+
+void write(Out out) {
     out.fixed(id).bytes(bytes);
   }
 

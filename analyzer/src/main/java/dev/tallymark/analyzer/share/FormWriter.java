@@ -24,6 +24,9 @@ import java.util.function.Consumer;
 
 /** Writes a stage with its relations numbered by position, and its variables by first use. */
 final class FormWriter {
+/** The kind of a term that calls a functor. */
+static final byte CALL = 3;
+
   /** Added to the type of a column that leaves as a token. */
   static final int BLINDED = 64;
 
@@ -185,7 +188,7 @@ final class FormWriter {
       case Term.Symbol symbol -> out.octet(1).text(symbol.value());
       case Term.Numeric numeric -> out.octet(2).signed(numeric.bits());
       case Term.Call call -> {
-        out.octet(3).octet(call.functor().ordinal());
+        out.octet(CALL).octet(call.functor().ordinal());
         each(call.arguments(), this::term);
       }
     }

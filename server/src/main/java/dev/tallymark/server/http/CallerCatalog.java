@@ -1,4 +1,5 @@
 package dev.tallymark.server.http;
+import java.util.List;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -32,7 +33,10 @@ record CallerCatalog(Catalog catalog, Change.Caller caller) implements Catalog {
   }
 
   @Override
-  public Optional<String> trouble() {
+public List<String> olderNodes() { return catalog.olderNodes(); }
+
+@Override
+public Optional<String> trouble() {
     return catalog.trouble();
   }
 }

@@ -1,4 +1,5 @@
 package dev.tallymark.server.http;
+import java.util.List;
 
 import dev.tallymark.server.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -42,7 +43,12 @@ public final class Problem extends RuntimeException {
         "Most of the tally nodes could not be reached, so the change may or may not take effect. Send it again.");
   }
 
-  static Problem overloaded() {
+  static Problem awaitsUpgrade(List<String> olderNodes) {
+return new Problem(503, "This needs a plan that an older build cannot read, and %s still runs one%s. Send it again when the upgrade is over."
+.formatted(olderNodes.getFirst(), olderNodes.size() > 1 ? ", as do " + (olderNodes.size() - 1) + " more" : ""));
+}
+
+static Problem overloaded() {
     return new Problem(429, "This node has too much under way. Send the request again shortly.");
   }
 

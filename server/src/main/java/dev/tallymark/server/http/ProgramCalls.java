@@ -1,4 +1,5 @@
 package dev.tallymark.server.http;
+import dev.tallymark.node.fleet.Novelty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -349,9 +350,9 @@ final class ProgramCalls {
             exchange.requireValidToken();
           }
           if (outcome == Catalog.Outcome.UNKNOWN) {
-            throw Problem.noQuorum();
-          }
-          examiner.settled(
+throw unknownOutcome(session, change);
+}
+examiner.settled(
               change.name(), session.ask(machines -> machines.catalog().current()).version());
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
@@ -396,7 +397,13 @@ final class ProgramCalls {
         });
   }
 
-  private static Problem nameNotFree(String name, List<String> uninformed) {
+  /** Why the catalog has not confirmed a change that may have a plan in it. */
+static Problem unknownOutcome(Session<Tally> session, Change change) {
+List<String> older = session.ask(machines -> machines.catalog().olderNodes());
+return !older.isEmpty() && Novelty.isIn(change) ? Problem.awaitsUpgrade(older) : Problem.noQuorum();
+}
+
+private static Problem nameNotFree(String name, List<String> uninformed) {
     return new Problem(
         503,
         "An earlier program may have been called `%s`, and too many nodes have not confirmed its removal, among them %s. Send this again once they are back, or choose another name."

@@ -132,7 +132,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
               (machines, done) -> machines.catalog().propose(proposal, done),
               outcome -> {
                 if (outcome == Catalog.Outcome.UNKNOWN) {
-                  throw Problem.noQuorum();
+                  throw ProgramCalls.unknownOutcome(session, proposal);
                 }
                 if (outcome == Catalog.Outcome.REFUSED) {
                   long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());

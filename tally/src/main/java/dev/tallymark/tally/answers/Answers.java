@@ -1,4 +1,5 @@
 package dev.tallymark.tally.answers;
+import dev.tallymark.tally.disclose.DisclosureLimits;
 
 import static java.util.Objects.requireNonNull;
 
@@ -64,6 +65,7 @@ public final class Answers {
   private final Map<Long, Deployment> inTransition = new TreeMap<>();
 
   private Fleet fleet;
+private volatile DisclosureLimits disclosureLimits;
 
   public Answers(
       Host host,
@@ -79,6 +81,7 @@ public final class Answers {
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
     clerk = new Clerk(host, sitesTime);
+disclosureLimits = new DisclosureLimits(fleet, List.of(), false);
     diskGuard =
         new DiskGuard(
             host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
@@ -100,6 +103,7 @@ public final class Answers {
     List<Deployment> added = newer.programsNotIn(fleet);
     fleet = newer;
     clerk.follow(fleet, genesis);
+disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), disclosureLimits.isSure());
     var ended = new TreeSet<>(early);
     gone.forEach(program -> ended.add(program.origin()));
     gone.forEach(program -> moving.remove(program.origin()));
@@ -129,13 +133,17 @@ public final class Answers {
     }
   }
 
-  public boolean isAbandoned(long token) {
+  /** Any thread may ask. */
+public DisclosureLimits disclosureLimits() { return disclosureLimits; }
+
+public boolean isAbandoned(long token) {
     return clerk.isAbandoned(token);
   }
 
   /** To be called once this node has all the changes that the catalog had when it started. */
   public void listen() {
     clerk.listen();
+disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), true);
     lanes.values().forEach(AnswerLane::listen);
   }
 

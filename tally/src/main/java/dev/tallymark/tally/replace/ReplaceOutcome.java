@@ -56,7 +56,10 @@ public sealed interface ReplaceOutcome {
   /** Some tally node has not yet worked out again how far subscribers had come. */
   record Unsure() implements ReplaceOutcome {}
 
-  /** Too few depots replied. */
+  /** These nodes run an older build, which could not read the new versions. */
+record AwaitsUpgrade(List<String> nodes) implements ReplaceOutcome {}
+
+/** Too few depots replied. */
   record TooFewDepots() implements ReplaceOutcome {}
 
   /** The new versions would need facts of these depots, which have closed ahead and are off. */

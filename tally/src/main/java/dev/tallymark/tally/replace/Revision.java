@@ -17,7 +17,10 @@ interface Revision {
   /** The static relation that gets a new table, or nothing. */
   String relation();
 
-  /** The outcome, if the catalog alone decides it, as for a request that is made again. */
+  /** Whether event time is known to be the time of day. */
+default boolean wallClock() { return false; }
+
+/** The outcome, if the catalog alone decides it, as for a request that is made again. */
   Optional<ReplaceOutcome> settledBy(Fleet fleet);
 
   /** The programs that it may concern. */

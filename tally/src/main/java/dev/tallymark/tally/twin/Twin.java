@@ -1,4 +1,6 @@
 package dev.tallymark.tally.twin;
+import dev.tallymark.tally.disclose.DisclosureLimits;
+import java.util.function.Supplier;
 
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
@@ -90,6 +92,7 @@ public final class Twin {
 
   /** How soon a program that waits for its receivers looks again. */
   private static final long CROWDED_MILLIS = 5;
+  private static final long HELD_DISCLOSURE_MILLIS = 50;
 
   private final Host host;
   private final int shard;
@@ -103,6 +106,7 @@ public final class Twin {
   private final Outboxes outboxes;
   private final Notary notary;
   private final DisclosureQueue undisclosed;
+private final Supplier<DisclosureLimits> disclosureLimits;
   private final Checkpoints checkpoints;
   private final TwinStore store;
   private final LongPredicate isSuspendedEverywhere;
@@ -147,7 +151,7 @@ public final class Twin {
       Function<Deployment, Planned> plans,
       Kennel kennel,
       TwinStore store,
-      LongPredicate isSuspendedEverywhere) {
+      LongPredicate isSuspendedEverywhere, Supplier<DisclosureLimits> disclosureLimits) {
     this.host = host;
     this.isSuspendedEverywhere = isSuspendedEverywhere;
     this.store = store;
@@ -186,7 +190,8 @@ public final class Twin {
             closesByClock,
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
-    undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
+    this.disclosureLimits = disclosureLimits;
+undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
     diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);
     budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
     backfills =
@@ -443,7 +448,9 @@ public final class Twin {
       evaluations.noteChange();
       turn.within(0);
     }
-    undisclosed.flush();
+    if (undisclosed.flush(disclosureLimits.get())) {
+turn.within(HELD_DISCLOSURE_MILLIS);
+}
     if (evaluations.all().size() != programs.size() || frontier.mustReorderRows()) {
       checkpoints.touch();
       reorder();
@@ -701,9 +708,10 @@ public final class Twin {
     }
 
     @Override
-    public void capped(long program, String reason) {
-      suspend(program, reason);
-    }
+    public void capped(long program, String reason) { suspend(program, reason); }
+
+@Override
+public void dropped() { evaluations.noteChange(); turn.within(0); }
   }
 
   private final class Fencing implements WriteOffFence.Parts {
