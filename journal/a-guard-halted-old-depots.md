@@ -11,5 +11,4 @@ The operator is told to leave programs alone during an upgrade, but analysts can
 
 **Cost.** A guarded plan of the build before this one is [made again](w1-old-plans-kept-their-faults.md) once.
 
-**What is left.** A window that ends at a quotient by a column, or at a sum of two unlimited columns, can still halt an old depot if its program is added during the upgrade. Replacements are not covered either.
-Holding those back would need a reply from every depot, and so a silent one would block them in any fleet.
+The other guards, and replacements, [now wait for the end of the upgrade](n15-old-nodes-were-sent-what-they-cannot-read.md).

@@ -12,10 +12,14 @@ That covers every restart on the same disk, and another node whenever no answer 
 
 **Cost.** Nine more bytes for each stored answer, and twelve more characters in a cursor. A log from before the upgrade gets a random sum, so it matches only itself. Two different sets with one sum would lose an answer, once in 2^64 resumptions.
 
-**What is left, and cannot be fixed.** A node that is cut off from the other tally nodes must go on streaming and telling `progress` (B3, P5), and may then die. Only the cursor can tell the next node what was delivered.
-With `n` depots that each have one answer ahead of `progress`, that can be any of 2^n sets, and a cursor has a fixed size. So two sets share a cursor, and since nothing may be lost, one of the two subscribers gets a repeat. A test is marked as a known bug for it.
+**What is left, and cannot be fixed: a row with two derivations.** Take `seen(p) :- scan{parcel: p}` and two depots. A subscriber has had a `progress` through 1,000 at one node, with a row for each parcel that the first depot scanned by then.
+It resumes at a node that has not heard the first depot or that node, and the second depot now scans parcel P. If P is new, its row must stream at once (B3, B7). If the first depot had P, the row is covered and must not come (A4).
+Only the cursor can tell the two apart. The first depot's parcels can be any of 2^n sets, and a cursor has a bounded size, so some two sets share a cursor. Nothing may be lost, so one of those subscribers gets a repeat.
+
+**Over 512 answers ahead of `progress`** may come again too, at a node that got them in another order. No `progress` has covered those, so A4 allows it. We once argued that no cursor could prevent that, since `n` depots give 2^n sets. That holds only for more depots than a cursor has bits.
+For 600, a place in each depot's log would fit, but every answer would have to carry the places that it follows from, through each join and shard. We have not built that. Each case has a test that is marked as a known bug.
 
 ## Attempts to break it
 
 We read the sums for a way to skip an answer, and found none: holes from expiry, copied logs, a row whose version is replaced, a log that a power cut shortened, and a return to the earlier build each give an equal set or no match.
-The test that was a known bug now passes with as strict a check, and the new one shows what is left. The argument above holds for any cursor of bounded size.
+The test that was a known bug now passes with as strict a check, and the new one shows what is left. 

@@ -14,7 +14,12 @@ Some more are still disclosed: bindings that turn out to be circular, and all ca
 ## Attempts to break it
 A replaced version had all its later answers disclosed until the closes passed its end, although every node dropped them: 6 values for 1 answer. Its twins went by the tenure that it began with.
 They now go by the newest catalog (`OldVersionDisclosesTest` and its mutant).
-**Still open,** as a known bug in that test: a twin that has not yet heard of the replacement goes on disclosing. To stop that, each disclosure would have to wait for the catalog, and running programs must go on without it.
 
 Two programs whose rules mix tokens with constants or open values had no more disclosed by `why` than it showed (`WhyDisclosesTest`). The cases under "Cost" were not provoked, and have no test.
 They disclose only to the person who asks, on that person's account, as [security.md](../docs/security.md) allows.
+
+## A twin that had not heard of the replacement
+
+It still had the old version's later answers disclosed. Every tally node knows the fence before the change is made, so its twins now go by that (`DisclosureLimits`): an answer that the node's own log would hold back is not disclosed either.
+When the fence is gone, those beyond the version's end are dropped. `OldVersionDisclosesTest` shows it, with two mutants.
+A blinded answer now takes its round trip to a depot after a fence, and not during it. One that was disclosed just before the fence went up can still go to the new version, but it was a final answer then.

@@ -4,12 +4,12 @@ These were listed as known issues. What is still open has a test that is marked 
 
 | Id | Part | State |
 | --- | --- | --- |
-| K27 | A stalled program cannot be replaced after every tally node has restarted. | Fixed, unless some depot has closed for ever (`ChangesAfterRestartTest`). |
+| K27 | A stalled program cannot be replaced after every tally node has restarted. | [Fixed](w9-holidays-and-stalled-programs-held-changes-up.md), wherever a bound exists on what it could have given. |
 | K27 | An outbox is never trimmed after two old disks. | Could not be reproduced. We put back two disks of the same age: a twin and a receiver of answers, and then four of the six pairs of nodes of two shards that feed each other. The outboxes were trimmed each time. Disks of different ages, and expired facts, were not tried. |
 | K30 | A capped program that waits for the catalog holds up its twin's checkpoint. | [Fixed](k30-a-capped-program-held-up-checkpoints.md). |
 | K32 | A flood of connections delays acks, and wide ids delay the critical lane. | See [its entry](k32-strangers-closed-scanners-connections.md). |
 | K33 | `why` has more values disclosed than it shows. | [Fixed](k33-why-disclosed-more-than-it-showed.md). |
-| K33 | An old version's disclosures. | [Fixed](k33-why-disclosed-more-than-it-showed.md), but for a twin that has not heard of the replacement (`OldVersionDisclosesTest`). |
+| K33 | An old version's disclosures. | [Fixed](k33-why-disclosed-more-than-it-showed.md). |
 | K33 | A new disk's ledger, and a recursion that outlasts `offsite`. | Health says `checked: false` until the ledger is copied, but facts are taken meanwhile. The recursion was not reached. Neither has such a test. |
 | K34 | Depots run a forged plan. | [Fixed](k34-depots-ran-a-forged-plan.md). |
 | K34 | Timing, old digests, and state from before pseudonyms. | Not reached, and with no test. |

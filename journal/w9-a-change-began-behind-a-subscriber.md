@@ -16,7 +16,7 @@ Otherwise the change gets 503. A depot now also seals its last facts within 2 s 
 **The tests.** `ForgottenSubscribersTest`.
 
 **What it cost.** A restart or removal of a tally node during the outage of a depot blocks changes until that depot is back. A depot that has left, or is written off, is not waited for.
-A program that was suspended before a restart can be replaced only from the time of that restart, and its old version must run up to there. If some depot has closed for ever there is no such bound, and it must be resumed or deleted.
+A program that was suspended before a restart can be replaced only from the time of that restart, and its old version must run up to there.  If some depot has closed for ever, [its waits count too](w9-holidays-and-stalled-programs-held-changes-up.md).
 Three messages have a new last field.
 
 ## Attempts to break it

@@ -18,7 +18,8 @@ And only a close with `ahead` left a record by which a new run can do without th
 **What it cost.** A new kind of change, made three times for each close ahead. If a depot takes a fact or a close beyond its close ahead before that time has come, it still acknowledges it, but its feeds stop until the catalog has heard. So without a quorum such a fact streams only after the reopening.
 
 A close ahead to a time that has passed, as in played history, gets no promise. That depot must stream its next fact with no catalog, so nothing shows that it has not, and it is waited for as any silent depot is.
-If some depot has closed for ever, there is no bound on what a stalled program could have given, and it must move again or be deleted.
+If some depot has closed for ever, that close meets every wait for that depot alone, however long. So the bound is the newest fact or close only if the plan has no such wait. Otherwise the analyzer says how long the rules can wait after that time (`Boundary.lastWaitOf`).
+A depot that has left and is off counts with the newest fact that it recorded in the catalog. No bound exists for a wait that the rules do not limit, nor for the facts of a site that is written off, and such a program must move again or be deleted.
 
 ## Attempts to break it
 
@@ -29,5 +30,5 @@ If some depot has closed for ever, there is no bound on what a stalled program c
 - **A tally node whose clock was slow** took a holiday that was over for one that went on, and accepted a change without the depot. It now waits for the time of some site, up to 5 s after its start.
 - **A fact that was held back stayed so after the reopening,** if there was no quorum and the log did not grow. The feeds now go on by the clock.
 
-A member of an earlier build that takes over during an upgrade does not know the promise either. Programs that name other depots were right through a holiday, beside programs that read the same rows.
-The test that enshrined the 503 was rightly replaced, and its successor still demands the wait where no promise stands. `ChangesAfterRestartTest` now pins the stalled program beside a depot that has left. A bound there would have to come from each rule's waits, and we have not built that.
+A member of an earlier build would not know the promise either, so [its site makes none](n15-old-nodes-were-sent-what-they-cannot-read.md). Programs that name other depots were right through a holiday, beside programs that read the same rows.
+The test that enshrined the 503 was rightly replaced, and its successor still demands the wait where no promise stands. 

@@ -46,7 +46,9 @@ var follower = new Follower(host, copy, builds);
               Message message = Message.decode(body);
               switch (message) {
                 case Message.Have have -> {
-                  builds.heard(from, have);
+                  if (builds.heard(from, have)) {
+host.network().send(from, Topic.CATALOG, new Message.Notice().encode());
+}
 follower.heard(from, have);
                   herald.heard(from, have.version());
                   if (herald.audience().contains(from)) {
@@ -95,7 +97,7 @@ var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy
             Topic.CATALOG,
             (from, body) -> {
               Message message = Message.decode(body);
-              if (message instanceof Message.Have have) { builds.heard(from, have); }
+              if (message instanceof Message.Have have) { var _ = builds.heard(from, have); }
 follower.receiveFromTally(from, message);
 loan.receive(from, message);
             });

@@ -150,7 +150,7 @@ public Optional<String> trouble() {
       case Message.Notice _ -> sayVersion(from);
       case Message.News(Delta delta) -> {
         copy.learn(delta);
-        sayVersion(from);
+say(from, copy.have().asReceipt());
       }
       case Message.Pull(long version) -> send(from, new Message.News(copy.since(version)));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
@@ -235,9 +235,11 @@ public Optional<String> trouble() {
     }
   }
 
-  private void sayVersion(String to) {
+  private void sayVersion(String to) { say(to, copy.have()); }
+
+private void say(String to, Message.Have have) {
     if (!copy.fleet().membership().removed().contains(to)) {
-      send(to, copy.have());
+      send(to, have);
     }
   }
 

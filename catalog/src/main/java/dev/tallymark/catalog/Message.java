@@ -17,12 +17,14 @@ sealed interface Message {
    * @param history the reign of the last gap in its copy's versions, or 0
    * @param refusedIds the runs for whose sake it has refused news
    * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
- * @param byOlderBuild whether its sender is of a build that does not say, as those of version 2 do not
+ * @param showsBuild whether it shows that its sender is not of an older build. The receipt for news does not, to keep it short.
  */
-record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean byOlderBuild) implements Message {
-Have(long version, long history, List<Long> refusedIds, long addedIn) { this(version, history, refusedIds, addedIn, false); }
+record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean showsBuild) implements Message {
+Have(long version, long history, List<Long> refusedIds, long addedIn) { this(version, history, refusedIds, addedIn, true); }
 
-    static Have ofOlderBuild(long version) { return new Have(version, 0, List.of(), 0, true); }
+    Have(long version) { this(version, 0, List.of(), 0, false); }
+
+Have asReceipt() { return new Have(version, history, refusedIds, addedIn, false); }
   }
 
   record News(Delta delta) implements Message {}
@@ -41,8 +43,12 @@ Have(long version, long history, List<Long> refusedIds, long addedIn) { this(ver
     var out = new Out();
     switch (this) {
       case Notice _ -> out.octet(0);
-      case Have(long version, long history, var refusedIds, long addedIn, boolean older) ->
-out.octet(1).natural(version).fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn).flag(!older);
+      case Have(long version, long history, var refusedIds, long addedIn, boolean showsBuild) -> {
+out.octet(1).natural(version);
+if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || showsBuild) {
+out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn).flag(showsBuild);
+}
+}
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version) -> out.octet(3).natural(version);
       case Request(String origin, long id, long version, var proposal) -> {
@@ -62,7 +68,7 @@ out.octet(1).natural(version).fixed(history).list(refusedIds, (id, o) -> o.natur
       case 1 -> {
         long version = in.natural();
         yield in.hasMore()
-            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed(), !(in.hasMore() && in.flag())) : Have.ofOlderBuild(version);
+            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag()) : new Have(version);
       }
       case 2 -> new News(Delta.read(in));
       case 3 -> new Pull(in.natural());

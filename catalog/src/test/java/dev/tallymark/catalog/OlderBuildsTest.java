@@ -43,7 +43,7 @@ class OlderBuildsTest {
                   message.from().equals(OLD)
                       && message.topic() == Topic.CATALOG
                       && Message.decode(message.body()) instanceof Message.Have have
-                      && !have.byOlderBuild());
+                      && have.showsBuild());
 
   @Test
   void aPlanThatWouldHaltItWaitsForTheUpgrade() {
@@ -55,7 +55,9 @@ class OlderBuildsTest {
     assertThat(cluster.newest().programs()).containsOnlyKeys("usual");
 
     upgrade.run();
-    cluster.world.run(5_000);
+old.crash();
+old.start();
+cluster.world.run(5_000);
     assertThat(cluster.propose(tally, QUOTIENT)).isEqualTo(Outcome.CHANGED);
   }
 

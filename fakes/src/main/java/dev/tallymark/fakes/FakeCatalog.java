@@ -31,6 +31,7 @@ public final class FakeCatalog {
   private final List<Fleet> versions = new ArrayList<>();
   private final Map<String, View> views = new TreeMap<>();
   private final Set<String> cutOff = new HashSet<>();
+private List<String> olderNodes = List.of();
   private boolean down;
   private long maxLagMillis = 2;
 
@@ -92,7 +93,10 @@ public final class FakeCatalog {
     views.values().forEach(View::hearLater);
   }
 
-  /** Each request, reply and piece of news takes up to this long. */
+  /** What every node is told of the builds. It holds no change back. */
+public void setOlderNodes(List<String> nodes) { olderNodes = nodes; }
+
+/** Each request, reply and piece of news takes up to this long. */
   public void setMaxLagMillis(long millis) {
     maxLagMillis = millis;
   }
@@ -119,7 +123,10 @@ public final class FakeCatalog {
     }
 
     @Override
-    public void watch(Consumer<Fleet> watcher) {
+public List<String> olderNodes() { return olderNodes; }
+
+@Override
+public void watch(Consumer<Fleet> watcher) {
       watchers.add(watcher);
     }
 

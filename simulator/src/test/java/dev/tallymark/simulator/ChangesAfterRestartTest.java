@@ -171,7 +171,9 @@ var reviser = new Reviser(blinded, "t0");
 String next = ScriptedFleet.QUIET + "// again";
 
 assertThat(reviser.replace(stalled, next, 6 * HOUR - 1)).isEqualTo(new ReplaceOutcome.Unsure());
-assertThat(reviser.replace(stalled, next, 20 * HOUR)).isEqualTo(done(20 * HOUR, "hit"));
+ScriptedFleet.site("d001").forEach(node -> blinded.member(node).start());
+blinded.settle();
+assertThat(reviser.replace(stalled, next, 6 * HOUR)).isEqualTo(done(6 * HOUR, "hit"));
 }
 
 private static Deployment stallBesideADepotThatLeft(ScriptedFleet blinded, String source) {

@@ -122,11 +122,11 @@ Deployment program = deployTwoReaders();
 Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
 List<ReplaceOutcome> outcome = beginTable(false);
 fleet.world.run(20_000);
-fleet.scan("A", "d000", 2 * ScriptedFleet.HOUR, "arrive");
+fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
 fleet.world.run(1_000);
 free.run();
 
-assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(2 * ScriptedFleet.HOUR, "p", "slow"));
+assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR + 1, "p", "slow"));
 assertThat(ann.rowsAt("t1", program)).containsExactly("A v1");
 }
 
