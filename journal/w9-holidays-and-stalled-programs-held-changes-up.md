@@ -32,3 +32,6 @@ A depot that has left and is off counts with the newest fact that it recorded in
 
 A member of an earlier build would not know the promise either, so [its site makes none](n15-old-nodes-were-sent-what-they-cannot-read.md). Programs that name other depots were right through a holiday, beside programs that read the same rows.
 The test that enshrined the 503 was rightly replaced, and its successor still demands the wait where no promise stands. 
+
+Those three fixes were then attacked in turn. `HolidayFaultsTest` sends a site on holiday again and again, among facts, closes, power cuts, old disks of either member and losses of the catalog. In 150 seeds nothing later reached a subscriber while the catalog had the promise, and the feeds always went on afterwards. It has no spare, and no wrong clock.
+By reading, the note survives expiry, a second holiday, a departure during one, and a member with an empty disk.

@@ -59,7 +59,7 @@ class HolidayFaultsTest {
         default -> fleet.catalog.setMaxLagMillis(random.nextInt(100));
       }
       fleet.world.run(random.nextBoolean() ? random.nextInt(30) : 2_000);
-      var promise = fleet.catalog.fleet().sites().get("d000").status().promisedPause();
+      var promise = fleet.catalog.fleet().sites().firstEntry().getValue().status().promisedPause();
       if (promise.isPresent()) {
         promises++;
         for (Tally.Event event : fleet.events("t0", program, Optional.empty())) {

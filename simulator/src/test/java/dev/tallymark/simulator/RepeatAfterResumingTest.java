@@ -55,7 +55,7 @@ void norOneThatItDerivesFromALaterFact() {
 var oneShard = new ScriptedFleet(2, 2, 1);
 Deployment program = oneShard.deploy("seen", seen.source());
 oneShard.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
-oneShard.scan("P", "d000", 500, "arrive");
+oneShard.scans(List.of("O", "P"), "d000", 500, "arrive");
 oneShard.close(1_000, "d000", "d001");
 oneShard.settle();
 String cursor = oneShard.events("t0", program, Optional.empty()).getLast().cursor();
