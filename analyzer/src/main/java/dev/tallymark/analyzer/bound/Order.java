@@ -2,13 +2,17 @@ package dev.tallymark.analyzer.bound;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Compares terms, for all values of their variables. It may fail to prove; it is never wrong. */
@@ -19,7 +23,20 @@ public final class Order {
   /** Each {@code min} or {@code max} splits a proof in two, so only this many are opened. */
   private static final int MAX_SPLITS = 6;
 
+  private static final int MOST_REMEMBERED = 1 << 14;
+
+  /** The suprema that have been found so far, of terms with no constant. */
+  private static final ScopedValue<Map<Linear, Long>> FOUND = ScopedValue.newInstance();
+
   private Order() {}
+
+  /**
+   * Does some work, in which each proof is paid for once. The planner asks the same of every rule
+   * that guards have copied, and again for each placement that it tries.
+   */
+  public static <T> T remembering(Supplier<T> work) {
+    return FOUND.isBound() ? work.get() : ScopedValue.where(FOUND, new HashMap<>()).call(work::get);
+  }
 
   public static boolean atMost(Linear a, Linear b) {
     return a.equals(b) || excess(a, b) <= 0;
@@ -102,10 +119,27 @@ public final class Order {
       return term.constant();
     }
     // Replacing a bucket by a line loses up to its width; rounding to the step wins that back.
-    long loose = supremumOfParts(new Linear(term.parts(), 0), splits);
+    long loose = remembered(new Linear(term.parts(), 0), splits);
     return loose == UNBOUNDED
         ? UNBOUNDED
         : Math.addExact(Linear.roundDown(loose, term.step()), term.constant());
+  }
+
+  private static long remembered(Linear parts, int splits) {
+    if (splits < MAX_SPLITS || !FOUND.isBound()) {
+      return supremumOfParts(parts, splits);
+    }
+    CompileBudget.spend(2L * parts.size());
+    Map<Linear, Long> found = FOUND.get();
+    if (found.get(parts) instanceof Long known) {
+      return known;
+    }
+    long supremum = supremumOfParts(parts, splits);
+    if (found.size() == MOST_REMEMBERED) {
+      found.clear();
+    }
+    found.put(parts, supremum);
+    return supremum;
   }
 
   private static long supremumOfParts(Linear term, int splits) {
