@@ -3,6 +3,8 @@ package dev.tallymark.analyzer.lookback;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
@@ -92,11 +94,14 @@ public final class ExactStamps {
         waits.addAll(settling(atom));
       }
     }
+    // With no fact behind it, a row whose wait has no time has no stamp, and no start may drop it.
+    boolean stamped = !waits.isEmpty();
     for (Analysis.Verdict verdict : analysis.points()) {
       if (verdict instanceof Analysis.Waits point
           && point.rule().equals(rule)
           && rule.body().contains(point.point())) {
         point.need().stream()
+            .filter(wait -> stamped || !mayHaveNoTime(wait))
             .filter(wait -> AwaitedDepots.exist(wait, point.point().outer(), rule.body(), needs))
             .forEach(waits::add);
       }
@@ -106,6 +111,10 @@ public final class ExactStamps {
         .map(wait -> wait.through().getFirst())
         .distinct()
         .toList();
+  }
+
+  static boolean mayHaveNoTime(Wait wait) {
+    return wait.through().stream().map(Linear::of).anyMatch(PartialCalls::areIn);
   }
 
   List<Wait> settling(Literal.Atom atom) {

@@ -1,8 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
@@ -72,11 +70,16 @@ public final class StartGuards {
     return PlainGuards.apply(new StartGuards(analysis, start).rewritten());
   }
 
-  /** Whether each of its stamps is the clock of a fact, because it has no tick and never waits. */
+  /**
+   * Whether each of its stamps is the clock of a fact, because it has no tick and never waits, and
+   * no threshold is reached without a fact.
+   */
   public static boolean onlyStreams(Analysis analysis) {
     return analysis.points().stream().noneMatch(Analysis.Waits.class::isInstance)
         && analysis.program().relations().values().stream()
-            .noneMatch(relation -> relation.kind() instanceof Relation.Tick);
+            .noneMatch(relation -> relation.kind() instanceof Relation.Tick)
+        && (analysis.points().stream().noneMatch(Analysis.Streams.class::isInstance)
+            || new StartGuards(analysis, Time.NEVER).timelessParts().isEmpty());
   }
 
   private Program rewritten() {
@@ -236,29 +239,36 @@ public final class StartGuards {
           return Optional.empty();
         }
         timeless.add(new Literal.Atom(relation + TIMELESS, arguments, span));
-      } else if (literal instanceof Literal.Point point
-          && waits.get(point) instanceof List<Wait> need) {
+      } else if (literal instanceof Literal.Point point) {
+        List<Wait> need = waits.getOrDefault(point, List.of());
         if (need.stream()
-            .filter(wait -> wait.through().stream().map(Linear::of).noneMatch(PartialCalls::areIn))
-            .anyMatch(wait -> AwaitedDepots.exist(wait, point.outer(), body, needs))) {
+                .filter(wait -> !ExactStamps.mayHaveNoTime(wait))
+                .anyMatch(wait -> AwaitedDepots.exist(wait, point.outer(), body, needs))
+            || !(withoutFacts(point).orElse(null) instanceof List<Literal> decided)) {
           return Optional.empty();
         }
-        timeless.add(point);
+        timeless.addAll(decided);
         need.forEach(wait -> timeless.add(tests.noLater(wait, point.outer(), Time.NEVER)));
-      } else if (literal instanceof Literal.Point threshold) {
-        Optional<List<Literal>> members = timelessCase(threshold.body());
-        if (members.isPresent()) {
-          timeless.add(Points.with(threshold, members.get()));
-        } else if (threshold instanceof Literal.Aggregate count
-            && count.fold() == Literal.Fold.COUNT) {
-          // With no member a count may still pass its test, as in `count >= 0`.
-          timeless.add(Literals.equal(count.result(), new Term.Numeric(0, count.result().type())));
-        } else {
-          return Optional.empty();
-        }
       }
     }
     return Optional.of(List.copyOf(timeless));
+  }
+
+  /**
+   * The point over the rows that have no stamp, which are all that it can meet where it waits for
+   * nobody. It then reads no stream, so a look-back cannot take it for one that is not needed.
+   */
+  private Optional<List<Literal>> withoutFacts(Literal.Point point) {
+    if (timelessCase(point.body()).orElse(null) instanceof List<Literal> members) {
+      return Optional.of(List.of(Points.with(point, members)));
+    }
+    if (!(point instanceof Literal.Aggregate aggregate)) {
+      return Optional.of(List.of());
+    }
+    Term zero = new Term.Numeric(0, aggregate.result().type());
+    return aggregate.fold() == Literal.Fold.COUNT || aggregate.fold() == Literal.Fold.SUM
+        ? Optional.of(List.of(Literals.equal(aggregate.result(), zero)))
+        : Optional.empty();
   }
 
   private static boolean isRead(String relation, List<Rule> rules) {

@@ -9,7 +9,6 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,7 +62,7 @@ record Owner(Optional<Term> depot, List<Literal> where) {
       return new Owner(depot, List.of());
     }
     List<Literal> about = Conditions.about(where, Variables.of(depot.get()), known, known);
-    if (!Variables.bound(about, known).contains(depot.get()) || unanchored(about, known)) {
+    if (!Variables.bound(about, known).contains(depot.get())) {
       return EVERY;
     }
     return new Owner(depot, about).substitute(new Names("§d").keeping(known));
@@ -89,16 +88,5 @@ record Owner(Optional<Term> depot, List<Literal> where) {
 
   boolean isOne(Set<Variable> known) {
     return depot.isPresent() && known.containsAll(Variables.of(depot.get()));
-  }
-
-  /** {@code region(d, _)} selects nothing; the language counts it as every depot. */
-  private static boolean unanchored(List<Literal> about, Set<Variable> known) {
-    return Collections.disjoint(Variables.of(about), known)
-        && about.stream()
-            .allMatch(
-                literal ->
-                    literal instanceof Literal.Atom atom
-                        && atom.arguments().size() > 1
-                        && Variables.of(atom).size() == atom.arguments().size());
   }
 }

@@ -83,7 +83,8 @@ record Timeline(Map<String, Integer> columns, long scale, Map<String, Long> offs
   /** Times first. A number can stand for a time only where a stream or a tick is beneath it. */
   private static Iterator<Integer> timeColumns(String relation, InvariantTable invariants) {
     List<Column> columns = invariants.program().relation(relation).columns();
-    boolean timeless = invariants.dependencies().timeless(relation);
+    // A part that the compiler has taken from a relation keeps that relation's times.
+    boolean timeless = invariants.dependencies().timeless(relation) && !relation.contains("/");
     return IntStream.range(0, columns.size())
         .filter(
             i ->
