@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** B7: answers that wait for a close which their own rule does not need. */
 class NeedlessWaitsTest {
@@ -52,7 +56,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("before any close of scan")
   void aTickForAnEmptyGroupOfDepotsWaitsForNoCloseOfTheirStream() {
     Deployment program =
         fleet.deploy(
@@ -67,5 +70,70 @@ class NeedlessWaitsTest {
 
     assertThat(fleet.answers("t0", program)).containsExactly(List.of(0L));
     assertThat(early).as("before any close of scan").containsExactly(List.of(0L));
+  }
+
+  /** The later stage must not take the hours that the earlier one has yet to make for busy ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesARuleThatNegatesItsRows(int shards) {
+    var several = new ScriptedFleet(2, 2, shards);
+    Deployment program =
+        several.deploy(
+            "idle",
+            """
+            .decl route(name: symbol)
+            route("r"). route("none").
+            .decl idle(route: symbol, n: number, hour: time)
+            idle(r, n, w) :- route(r), n = range(0, 3), tick(1h, w),
+                             !{ route_stop(r, d), scan{route: r, depot: d, at: t}, bucket(t, 1h) = w }.
+            .decl idlers(hour: time, n: number) .output idlers
+            idlers(w, k) :- tick(1h, w), k = count : { idle("none", _, w) }.
+            """);
+
+    several.closeOneStream("dispatch", 100 * HOUR, "d000");
+
+    assertThat(several.answers("t0", program))
+        .hasSize(101)
+        .allMatch(row -> row.getLast().equals(3L));
+  }
+
+  @Test
+  void ticksDoNotPileUpForAGroupWhoseStreamNobodyCloses() {
+    fleet.world.setWallMillis(365 * 24 * HOUR);
+    Deployment program =
+        fleet.deploy(
+            "idle",
+            """
+            .decl idle(n: number, minute: time) .output idle
+            idle(n, w) :- n = range(0, 50), tick(1m, w),
+                          !{ route_stop("r", d), scan{depot: d, at: t}, bucket(t, 1m) = w }.
+            """);
+
+    fleet.closeOneStream("dispatch", 300 * 24 * HOUR, "d000");
+
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.settle();
+    fleet.tally("t0").call(node -> node.usage(program, usage::add));
+    fleet.settle();
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes()).isLessThan(20 << 20);
+    fleet.close(HOUR - 1, "d000", "d001");
+    assertThat(fleet.answers("t0", program)).hasSize(50 * 60);
+  }
+
+  @Test
+  void aDepotThatATableDoesNotListIsNotAwaited() {
+    Deployment program =
+        fleet.deploy(
+            "unseen",
+            """
+            .decl hub(depot: symbol, doors: number)
+            hub("d000", 3).
+            """
+                + UNSEEN_ELSEWHERE.replace("d != \"d001\"", "hub(d, _)"));
+    fleet.scan("lost", "d000", 1, "arrive");
+
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
   }
 }

@@ -50,7 +50,7 @@ class OwnerNeedsTest {
           seen(n, t), seen(_, t)                            | every depot
           seen(d, t), region(d, r)                          | each depot d with region(d, r)
           seen(d, t), region(d, "north")                    | each depot d with region(d, "north")
-          seen(d, t), region(d, _)                          | every depot
+          seen(d, t), region(d, _)                          | each depot d with region(d, x)
           seen(d, t), hub(d)                                | each depot d with hub(d)
           seen(d, t), region(d, r), d != n                  | each depot d with region(d, r), d != n
           seen(d, t), region(d, r), !hub(d)                 | each depot d with region(d, r), !hub(d)
@@ -58,7 +58,7 @@ class OwnerNeedsTest {
           seen(d, t), region(d, r), route_stop(r, _)        | each depot d with region(d, r)
           regional(r, t)                                    | each depot d with region(d, r)
           regional("north", t)                              | each depot d with region(d, "north")
-          regional(_, t)                                    | every depot
+          regional(_, t)                                    | each depot d with region(d, x)
           regional(g, t), region(n, g)                      | each depot d with region(d, x), region(n, x)
           mixed(_, t)                                       | each depot d with hub(d); each depot d with region(d, "port")
           mixed(n, t)                                       | depot n

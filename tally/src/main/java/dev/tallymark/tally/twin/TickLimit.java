@@ -42,6 +42,9 @@ import java.util.stream.Stream;
  * ticks have been made. Under a manual clock the time of day says little, so earlier ticks that
  * only some depots have closed are made in steps too, for as long as the lane has room. The probes
  * of {@code why} take no steps, since they must be complete beyond their progress.
+ *
+ * <p>A row whose wait names no depot needs no close at all. A plan that may have such rows goes on
+ * beyond the limit, in steps, while its state is small. Later stages are told how far it has come.
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
@@ -65,6 +68,7 @@ final class TickLimit {
   private final long firstTick;
 
   private final boolean stepsAheadOfLaterStages;
+  private final boolean stepsBeyondCloses;
 
   TickLimit(Planned planned, Leash leash, Clock clock, BooleanSupplier closesByClock) {
     this.leash = leash;
@@ -78,6 +82,8 @@ final class TickLimit {
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
     stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
+    stepsBeyondCloses =
+        stepMillis != Time.FOR_EVER && closes.stream().anyMatch(TickLimit::mayNameNoDepot);
     since = planned.program().since();
     long first = since == Time.NEVER ? 0 : since;
     firstTick = ticks.stream().mapToLong(tick -> tick.from().orElse(first)).min().orElse(first);
@@ -92,9 +98,9 @@ final class TickLimit {
     if (closes.isEmpty()) {
       return cut;
     }
-    long limit = furthest(cut);
+    long limit = lastOfUse(cut);
     if (stepMillis != Time.FOR_EVER && reached < limit) {
-      long due = Math.max(reached, madeAtOnce(cut));
+      long due = Math.max(reached, Math.min(madeAtOnce(cut), Math.max(firstTick, furthest(cut))));
       boolean hasRoom = due < limit && hasRoom(cut, reached, engine, passed);
       limit = Math.min(limit, hasRoom ? Saturating.add(due, stepMillis) : due);
     }
@@ -104,7 +110,7 @@ final class TickLimit {
   /** Whether an engine that has finished a cut up to that horizon may take another step at once. */
   boolean hasStepLeft(Cut cut, long reached, Engine engine, TickYield passed) {
     return stepMillis != Time.FOR_EVER
-        && reached < Math.min(cut.horizon(), furthest(cut))
+        && reached < Math.min(cut.horizon(), lastOfUse(cut))
         && hasRoom(cut, reached, engine, passed);
   }
 
@@ -113,7 +119,13 @@ final class TickLimit {
     boolean isPast = reached < present && !closesByClock.getAsBoolean();
     double tuplesAhead = passed.between(isPast ? madeAtOnce(cut) : present, reached);
     return (engine.stateBytes() < MAX_BYTES_AHEAD && tuplesAhead < MAX_TUPLES_AHEAD)
-        || (isPast && leash.hasRoomToSpare((long) Math.max(0, tuplesAhead * BYTES_A_TUPLE)));
+        || (isPast
+            && reached < furthest(cut)
+            && leash.hasRoomToSpare((long) Math.max(0, tuplesAhead * BYTES_A_TUPLE)));
+  }
+
+  private long lastOfUse(Cut cut) {
+    return stepsBeyondCloses ? Math.max(cut.horizon(), furthest(cut)) : furthest(cut);
   }
 
   /** Up to this time ticks are made at once, whatever they cost. */
@@ -161,7 +173,12 @@ final class TickLimit {
     long sure = Math.max(made, slowest(finished));
     long wanted = furthest(finished);
     if (sure >= wanted || (atRest && !awaitsTicks(engine, Math.min(wanted, finished.horizon())))) {
-      return finished;
+      long sent = Math.max(sure, wanted);
+      boolean owesTicks =
+          stepsBeyondCloses
+              && sent < finished.horizon()
+              && (!atRest || awaitsTicks(engine, finished.horizon()));
+      return owesTicks ? finished.withHorizon(sent) : finished;
     }
     return finished.meet(Cut.level(finished.roster(), finished.streams(), sure));
   }
@@ -209,6 +226,10 @@ final class TickLimit {
     return closes.stream().anyMatch(TickLimit::variesByRow)
         || closes.stream().map(close -> List.of(close.stream(), close.owners())).distinct().count()
             > 1;
+  }
+
+  private static boolean mayNameNoDepot(Wait.Close close) {
+    return close.owners() instanceof Wait.Group || close.owners() instanceof Wait.One(Term.Call _);
   }
 
   private static boolean variesByRow(Wait.Close close) {
