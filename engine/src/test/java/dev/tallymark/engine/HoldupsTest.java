@@ -29,4 +29,29 @@ class HoldupsTest {
         .extracting(Engine.Holdup::depot)
         .containsOnly("d0", "d1");
   }
+
+  @Test
+  void soIsADepotThatOnlyOneOfVeryManyCandidatesWaitsFor() {
+    var rig =
+        new Rig(
+            """
+            .decl alone(parcel: symbol)
+            .output alone
+            alone(p) :- scan{parcel: p, depot: d, at: t},
+              !{ scan{parcel: p, depot: "d0", at: u}, t < u, u <= t + 5,
+                 scan{parcel: p, depot: d, at: v}, t < v, v <= t + 10 }.
+            """);
+    for (int parcel = 0; parcel < 110_000; parcel++) {
+      rig.scan("P" + parcel, "d0", 10);
+    }
+    rig.finish(Long.MAX_VALUE / 2);
+    rig.scan("last", "d1", 20);
+    rig.finish(Long.MAX_VALUE / 2);
+
+    Engine.HoldupSearch search = rig.engine.beginHoldups();
+    while (!search.run(1_000)) {}
+
+    assertThat(search.holdups(Cut.level(new Roster(List.of("d0", "d1", "d2")), 2, 0)))
+        .containsExactly(new Engine.Holdup("d0", 0, 15), new Engine.Holdup("d1", 0, 30));
+  }
 }

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,5 +136,38 @@ class NeedlessWaitsTest {
     fleet.close(30 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
+  }
+
+  /** The parcel's container has been scanned, so no close could make it an answer. */
+  @Test
+  void waitingNamesNobodyForACandidateThatIsRefuted() {
+    assertThat(waitingBeside(1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("beside 60000 packings")
+  void norIfItsProgramKeepsMuch() {
+    assertThat(waitingBeside(60_000)).as("beside 60000 packings").isEmpty();
+  }
+
+  private List<Tally.Waiting> waitingBeside(int packings) {
+    Deployment program =
+        fleet.deploy(
+            "unseen",
+            """
+            .decl boxed(parcel: symbol, box: number, at: time)
+            boxed(p, n, t) :- scan{parcel: p, at: t, status: "pack", signer: s}, s != "nobody", n = range(0, %d).
+            .decl unseen(parcel: symbol) .output unseen
+            unseen(p) :- scan{parcel: p, at: t, status: s}, s != "pack",
+                         !{ boxed(p, n, l), l <= t + 1h, scan{parcel: p, at: u}, l + n < u, t - 1h < l, u <= t + 24h }.
+            """
+                .formatted(packings));
+    fleet.scan("P", "d000", 1, "pack");
+    fleet.scan("P", "d000", 2, "arrive");
+    fleet.settle();
+    var replies = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(program, replies::add));
+    fleet.settle();
+    return replies.getFirst().orElseThrow();
   }
 }

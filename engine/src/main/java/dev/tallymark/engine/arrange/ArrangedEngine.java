@@ -360,6 +360,7 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public HoldupSearch beginHoldups() {
+    HoldupSearch inEngine = engine.beginHoldups();
     return new HoldupSearch() {
       private CandidateTrial trial =
           new CandidateTrial(ArrangedEngine.this::trialEngine, inputs, batch);
@@ -367,12 +368,12 @@ public final class ArrangedEngine implements Engine {
 
       @Override
       public boolean run(long fuel) {
-        return trial().run(fuel);
+        return trial().run(fuel) && inEngine.run(fuel);
       }
 
       @Override
       public List<Holdup> holdups(Cut cut) {
-        return holdupsWith(trial(), cut);
+        return holdupsWith(inEngine, trial(), cut);
       }
 
       /** A trial holds positions, which mean nothing in another arrangement. */
@@ -401,10 +402,10 @@ public final class ArrangedEngine implements Engine {
     }
   }
 
-  private List<Holdup> holdupsWith(CandidateTrial trial, Cut cut) {
+  private List<Holdup> holdupsWith(HoldupSearch inEngine, CandidateTrial trial, Cut cut) {
     var earliest = new LinkedHashMap<List<Object>, Holdup>();
     Stream.of(
-            engine.holdups(cut).stream(),
+            inEngine.holdups(cut).stream(),
             trial.holdups(cut).stream(),
             inputs.stream().flatMap(input -> input.holdups(cut).stream()))
         .flatMap(holdups -> holdups)

@@ -13,6 +13,7 @@ import dev.tallymark.engine.store.Codec;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.engine.wait.Holdups;
+import dev.tallymark.engine.wait.WaitSurvey;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Cut;
@@ -455,11 +456,34 @@ public final class StageEngine implements Engine {
 
   @Override
   public List<Holdup> holdups(Cut cut) {
+    return firstHoldups(cut).list();
+  }
+
+  @Override
+  public HoldupSearch beginHoldups() {
+    var survey = new WaitSurvey(circuit.decisions.stream().map(Decision::waiting).toList());
+    return new HoldupSearch() {
+      @Override
+      public boolean run(long fuel) {
+        machine.refuel(RECHECK_FUEL);
+        return survey.run(fuel);
+      }
+
+      @Override
+      public List<Holdup> holdups(Cut cut) {
+        Holdups holdups = firstHoldups(cut);
+        survey.addTo(holdups);
+        return holdups.list();
+      }
+    };
+  }
+
+  private Holdups firstHoldups(Cut cut) {
     machine.refuel(RECHECK_FUEL);
     circuit.decisions.forEach(Decision::dropRefuted);
     var holdups = new Holdups(cut);
     circuit.decisions.forEach(decision -> decision.waiting().holdups(holdups));
-    return holdups.list();
+    return holdups;
   }
 
   @Override

@@ -18,7 +18,7 @@ public final class Holdups {
   private record Closer(String depot, int stream) {}
 
   /** Some milliseconds of work. */
-  private static final int MOST_ROWS_LOOKED_AT = 100_000;
+  static final int MOST_ROWS_LOOKED_AT = 100_000;
 
   private final Cut cut;
   private final Map<Closer, Long> needed = new LinkedHashMap<>();
@@ -31,17 +31,21 @@ public final class Holdups {
   }
 
   void add(Gate gate, LongFunction<OptionalLong> earliestAfter) {
-    if (gate.stream == Gate.TICKS) {
+    add(gate.stream, gate.depots, earliestAfter);
+  }
+
+  void add(int stream, Depots closers, LongFunction<OptionalLong> earliestAfter) {
+    if (stream == Gate.TICKS) {
       return;
     }
     List<String> depots =
-        cut.resolve(gate.depots) instanceof Depots.Named(var names) ? names : cut.roster().names();
+        cut.resolve(closers) instanceof Depots.Named(var names) ? names : cut.roster().names();
     // Most depots have closed through the same time.
     var byClose = new HashMap<Long, OptionalLong>();
     for (String depot : depots) {
       byClose
-          .computeIfAbsent(cut.through(gate.stream, depot), earliestAfter::apply)
-          .ifPresent(time -> needed.merge(new Closer(depot, gate.stream), time, Math::min));
+          .computeIfAbsent(cut.through(stream, depot), earliestAfter::apply)
+          .ifPresent(time -> needed.merge(new Closer(depot, stream), time, Math::min));
     }
   }
 

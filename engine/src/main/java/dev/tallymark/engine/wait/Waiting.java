@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -290,13 +291,30 @@ public final class Waiting {
   }
 
   private void noteWaits(int row, Map<Gate, LongArrayList> times) {
+    showWaits(row, (gate, time) -> times.computeIfAbsent(gate, _ -> new LongArrayList()).add(time));
+  }
+
+  private void showWaits(int row, ObjLongConsumer<Gate> shown) {
     store.read(row, scope.registers());
     for (Part part : parts) {
       long time = part.time();
       if (time != Time.NEVER && part.gate() instanceof Gate gate) {
-        times.computeIfAbsent(gate, _ -> new LongArrayList()).add(time);
+        shown.accept(gate, time);
       }
     }
+  }
+
+  int rowsWithSeveralWaits() {
+    return parts.length > 1 ? store.rows().size() : 0;
+  }
+
+  /** Shows the waits of the next row, and returns that row or {@link Rows#NONE}. */
+  int showWaitsAfter(int previous, ObjLongConsumer<Gate> shown) {
+    int row = store.rows().after(previous);
+    if (row != Rows.NONE && !store.isGone(row) && !cancelled.has(row)) {
+      showWaits(row, shown);
+    }
+    return row;
   }
 
   /** Drops what is cached by symbol, since the dictionary is about to use numbers again. */
