@@ -30,6 +30,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random programs, deployed at a random start. Every answer must be in the naive model of all
@@ -88,6 +90,31 @@ class StartTest {
         """;
     for (long seed = 0; seed < 40; seed++) {
       check(RandomCases.around(program, seed).withHistory(List.of()), seed);
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  /** The look-back finds no use for any of these rules, since their windows end before it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(p, n) :- quota(p, n), !{ region(d, \"nowhere\"), scan{depot: d, at: t}, t < -1 }.",
+        "out(p, n) :- quota(p, n), count : { scan{at: t}, t < -1 } >= n.",
+        "out(p, n) :- quota(p, n), !{ scan{at: t}, t < min(-1, 4 / n) }.",
+        """
+        out(p, n) :- quota(p, n), !{ out(_, m), m < n },
+                     0 = sum w : { region(d, "nowhere"), scan{depot: d, at: t, weight: w}, t < -1 }.""",
+        """
+        .decl quiet(p: symbol)
+        quiet(p) :- quota(p, 1), !{ region(d, "nowhere"), scan{depot: d, at: t}, t < -1 }.
+        out(p, n) :- quota(p, n), !quiet(p)."""
+      })
+  void aRowThatWaitsForNobodyComesAfterAnyStart(String rules) {
+    String program = ".decl out(p: symbol, n: number) .output out\n" + rules;
+    for (long seed = 0; seed < 12; seed++) {
+      Case subject = RandomCases.around(program, seed);
+      assertThat(Judge.compile(subject, new Layout.OneProcess()).value()).isPresent();
+      check(subject, seed);
     }
     assertThat(failures).isEmpty();
   }

@@ -2,6 +2,7 @@ package dev.tallymark.oracle;
 
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.oracle.random.FreePrograms;
 import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.LayeredPrograms;
 import dev.tallymark.oracle.random.NearMisses;
@@ -43,6 +44,11 @@ class UnusualProgramsTest {
   @Test
   void thatReadADerivedStreamOrLieBeneathAnotherNegation() {
     run(100, random -> LayeredPrograms.of(usual(random), random));
+  }
+
+  @Test
+  void thatHaveAnyKindOfSubgoalInAnyBody() {
+    run(200, FreePrograms::of);
   }
 
   private static String usual(SplittableRandom random) {

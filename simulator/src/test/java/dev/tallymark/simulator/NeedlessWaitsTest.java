@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** B7: answers that wait for a close which their own rule does not need. */
 class NeedlessWaitsTest {
@@ -73,29 +71,37 @@ class NeedlessWaitsTest {
     assertThat(early).as("before any close of scan").containsExactly(List.of(0L));
   }
 
-  /** The later stage must not take the hours that the earlier one has yet to make for busy ones. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void norDoesARuleThatNegatesItsRows(int shards) {
-    var several = new ScriptedFleet(2, 2, shards);
+  @Test
+  void norDoesARuleThatCountsItsRows() {
+    assertThat(idlersBeside(1, HOUR)).hasSize(61).allMatch(row -> row.getLast().equals(3L));
+  }
+
+  /** The rows that do wait fill the earlier stage, which then makes no more ticks. */
+  @Test
+  void thatRuleDoesNotCountOnTicksThatAreNotMade() {
+    assertThat(idlersBeside(2_000, 20 * HOUR))
+        .isNotEmpty()
+        .allMatch(row -> row.getLast().equals(3L));
+  }
+
+  private static List<List<Object>> idlersBeside(int waitingRows, long closed) {
+    var several = new ScriptedFleet(2, 2, 2);
     Deployment program =
         several.deploy(
             "idle",
             """
-            .decl route(name: symbol)
-            route("r"). route("none").
-            .decl idle(route: symbol, n: number, hour: time)
-            idle(r, n, w) :- route(r), n = range(0, 3), tick(1h, w),
-                             !{ route_stop(r, d), scan{route: r, depot: d, at: t}, bucket(t, 1h) = w }.
-            .decl idlers(hour: time, n: number) .output idlers
-            idlers(w, k) :- tick(1h, w), k = count : { idle("none", _, w) }.
-            """);
-
-    several.closeOneStream("dispatch", 100 * HOUR, "d000");
-
-    assertThat(several.answers("t0", program))
-        .hasSize(101)
-        .allMatch(row -> row.getLast().equals(3L));
+            .decl line(route: symbol, n: number)
+            line("none", n) :- n = range(0, 3).
+            line("r", n) :- n = range(0, %d).
+            .decl idle(route: symbol, n: number, minute: time)
+            idle(r, n, w) :- line(r, n), tick(1m, w),
+                             !{ route_stop(r, d), scan{route: r, depot: d, at: t}, bucket(t, 1m) = w }.
+            .decl idlers(minute: time, n: number) .output idlers
+            idlers(w, k) :- tick(1m, w), k = count : { idle("none", _, w) }.
+            """
+                .formatted(waitingRows));
+    several.closeOneStream("dispatch", closed, "d000");
+    return several.answers("t0", program);
   }
 
   @Test

@@ -1,0 +1,51 @@
+package dev.tallymark.analyzer.lookback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import org.junit.jupiter.api.Test;
+
+class PlanningCostTest {
+  private static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock)
+      .stream move(parcel: symbol blinded, depot: symbol owner, next: symbol, at: time clock)
+      .stream pack(at: time clock, item: symbol blinded, container: symbol blinded, depot: symbol owner)
+      .static region(depot: symbol, name: symbol)
+      .static quota(parcel: symbol, most: number)
+      """;
+
+  /** Of the simulator's seed 2000633. Its buckets of unlike widths lie within one another. */
+  private static final String PROGRAM =
+      """
+      .decl a(p: symbol, t: time)
+      a(p, t) :- move{parcel: p, depot: "d000", next: d, at: t},
+        move{parcel: p, depot: d, next: "d002", at: u}, u <= t + 1, t - 3 < u, t > 11,
+        _ = count : { move{next: d, at: v}, bucket(v, 6) = bucket(t, 6),
+                      !{ move{next: d, at: w}, w < u, u - 3 <= w } }.
+      .decl b(d: symbol, n: number, t: time)
+      b("d000", 0, bucket(t, 5)) :- pack{at: t, item: p, container: c}, c = "b",
+        count : { region(d, r), a(c, t), scan{parcel: p, at: u}, u <= bucket(t - 2, 3), t - 6 <= u } != 2,
+        1 < count : { quota(c, _), a(q, v), v <= t + 4, t + 2 < v }.
+      .decl out(p: symbol, t: time) .output out
+      out("a", bucket(t, 3)) :- t + 1 > u, b(d, _, t), move("a", _, d, u), d != "d002", t - 2 <= u.
+      out(p, t) :- quota(p, _), b(_, 0, s), out(p, t), s < t,
+        count : { b(_, n, u), u <= bucket(t + 3, 3), t + 1 < u, pack{at: v, item: p, container: p}, t - 1 > v } > 1.
+      """;
+
+  @Test
+  void aProofIsNotPaidForAgainInEachPlacementThatIsTried() {
+    Schema schema = Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow();
+    var source = new Source("program.dl", PROGRAM);
+    var budget = new CompileBudget();
+
+    budget.limit(source, () -> Compiler.compile(schema, source, new Layout.Fleet(1))).orElseThrow();
+
+    assertThat(budget.spent()).isLessThan(CompileBudget.STEPS / 8);
+  }
+}
