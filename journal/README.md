@@ -200,7 +200,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Waits that were too short](waits-that-were-too-short.md)
 - [Blinding shortened a wait](blinding-shortened-a-wait.md)
 - [A guard halted old depots](a-guard-halted-old-depots.md)
-- [B7: two waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [B7: waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [A start lost rows that wait for nobody](a-start-lost-rows-that-wait-for-nobody.md)
+- [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
+- [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)

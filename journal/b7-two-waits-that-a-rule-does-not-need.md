@@ -1,10 +1,35 @@
-# B7: two waits that a rule does not need
+# B7: waits that a rule does not need
 
-Both are open. They delay answers and never change them. `NeedlessWaitsTest` marks each `@KnownBug`.
+They delayed answers and never changed them. Two are fixed, and the third cannot be fixed by closes alone. `NeedlessWaitsTest` has all three.
 
-**`d != "d001"` waits for d001.** Leaving d001 out of the need would give false answers. "Every other depot" includes those that are still to join, and any one depot may let a newcomer join just above its own closes (I7).
-So a silent d001 may have admitted a depot whose facts lie below the closes of all the others. The same test plays that history: the newcomer has a fact that refutes the answer.
-A fix must change how depots join, so that the news is in one more log than any rule excludes. It also needs a new kind of need in what nodes store and send. We did not build that.
+## A table that does not list every depot
 
-**A tick for an empty group of depots** needs no close of the group's stream, but `TickLimit` makes a tick only once some depot has closed that stream so far. Under a wall clock all streams close together, and nothing shows.
-The limit does not know which groups are empty. Lifting it for all groups would make ticks pile up for a stream that nobody closes, so we left it.
+**How it showed.** `!{ hub(d, _), scan{depot: d, ...} }` waited for the whole fleet, so a silent depot that `hub` does not list held its answers back.
+
+**Cause.** `Owner` took an atom with no constant and no outer variable to select nothing, as if every table listed every depot.
+
+**Fix.** Such an atom gives a group like any other.
+
+**Cost.** If the table does list the whole fleet, each seal names all those depots, and the rule's candidates are sifted when they come and not when they are due. With a `start` it gets guards, as any group that may be empty does.
+No plan of the examples or of the benchmark's shapes changes. A program that is deployed already keeps its longer wait until it is planned again.
+
+## A tick for a group with no depots
+
+**How it showed.** The row needs no close, but it came only once some depot had closed the group's stream that far. Under a wall clock all streams close together, and nothing shows.
+
+**Cause.** `TickLimit` made no tick beyond the furthest close that the rule could wait for.
+
+**Fix.** A plan that waits for a group, or for a computed name, goes on beyond that limit in steps, while its state is under 16 MiB. A later stage is told how far the ticks have come, or it would count on rows that are not made yet.
+
+**Cost.** Under a manual clock, such a program may keep up to 16 MiB more while another stream is closed ahead of its own. If the rows that do wait fill that room, those of the empty group wait as before.
+
+## `d != "d001"` waits for d001
+
+"Every other depot" includes those that are still to join, and any one depot may let a newcomer join just above its own closes (I7).
+Let all the others have closed a window while d001 is silent. Nothing in their logs tells this history from one in which d001 has admitted a newcomer whose fact refutes the answer. The test plays that second history.
+So an answer from their closes alone would break B4.
+
+It would not help to put the news in two logs. A rule can exclude any set of depots, so the news would have to be in every log. One silent depot would then stop each join, and with it the newcomer's streamed answers, which breaks B7 too.
+
+What is left is to wait for the catalog in place of d001: a twin would have it record that nobody may join below a time. That is a write to the catalog for each close, and a new kind of need in all that nodes store, send and show.
+We did not build it, and the test stays marked `@KnownBug`. A table of the other depots avoids the wait.

@@ -59,6 +59,28 @@ class EngineBoundsTest {
     assertOnlyThisIsSuspended(hostile);
   }
 
+  @Test
+  void theOtherCandidatesOfItsProgramStillNameTheirDepots() {
+    Deployment hostile =
+        fleet.deploy(
+            "hostile",
+            OUT
+                + """
+                out(p, t) :- scan{parcel: p, at: t}, %s,
+                             !{ scan{parcel: p, at: u}, t < u, u <= t + 1h }.
+                out(r, 0) :- route_stop(r, _), !{ dispatch{at: u}, u <= 5 }."""
+                    .formatted(TOO_LARGE));
+    fleet.scan("p", "d000", 1, "arrive");
+    fleet.close(2, "d000");
+
+    var replies = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(hostile, replies::add));
+    fleet.settle();
+
+    assertThat(replies.getFirst().orElseThrow())
+        .contains(new Tally.Waiting("d000", "dispatch", 2, 5));
+  }
+
   private void assertOnlyThisIsSuspended(Deployment hostile) {
     fleet.close(48 * HOUR, "d000");
     assertThat(fleet.answers("t0", missing)).containsExactly(List.of("p", "d000", 1L));

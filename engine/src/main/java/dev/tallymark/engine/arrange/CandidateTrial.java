@@ -1,6 +1,7 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.Cut;
 import java.util.ArrayDeque;
@@ -46,8 +47,18 @@ final class CandidateTrial {
     }
   }
 
-  /** Says whether it is done. */
+  /** Says whether it is done. A candidate that passes a bound of the engine ends only the trial. */
   boolean run(long fuel) {
+    try {
+      return tryMore(fuel);
+    } catch (Runaway | StackOverflowError _) {
+      engine = null;
+      sources.clear();
+      return true;
+    }
+  }
+
+  private boolean tryMore(long fuel) {
     if (engine != null && engine.work() >= MAX_FUEL) {
       return true;
     }
