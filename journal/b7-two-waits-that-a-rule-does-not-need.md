@@ -1,6 +1,6 @@
 # B7: waits that a rule does not need
 
-They delayed answers and never changed them. Two are fixed, and the third cannot be fixed by closes alone. `NeedlessWaitsTest` has all three.
+They delayed answers and never changed them. Two are fixed, one cannot be fixed by closes alone, and the fix of one would lose answers. `NeedlessWaitsTest` has all four.
 
 ## A table that does not list every depot
 
@@ -11,7 +11,7 @@ They delayed answers and never changed them. Two are fixed, and the third cannot
 **Fix.** Such an atom gives a group like any other.
 
 **Cost.** If the table does list the whole fleet, each seal names all those depots, and the rule's candidates are sifted when they come and not when they are due. With a `start` it gets guards, as any group that may be empty does.
-No plan of the examples or of the benchmark's shapes changes. A program that is deployed already keeps its longer wait until it is planned again.
+No plan of the examples or of the benchmark's shapes changes. A program that is deployed already keeps its longer wait until it is planned again. If that table is then empty, the rows whose windows are open count as final already, and do not come.
 
 ## A tick for a group with no depots
 
@@ -33,3 +33,10 @@ It would not help to put the news in two logs. A rule can exclude any set of dep
 
 What is left is to wait for the catalog in place of d001: a twin would have it record that nobody may join below a time. That is a write to the catalog for each close, and a new kind of need in all that nodes store, send and show.
 We did not build it, and the test stays marked `@KnownBug`. A table of the other depots avoids the wait.
+
+## `hop` waits up to one step too long
+
+With `on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 1h, 10m)`, a count of `on(_, w)` comes ten minutes after its window has ended. The analysis takes the last value of `range(0, 1h, 10m)` to be just under an hour.
+
+We ended that range at its last value, and the test passed. But rows then have earlier stamps than in a plan that is stored already. We resumed such a plan from a progress between the two stamps, and a count was lost: the old plan had not given it, and the new one took it for given.
+A replacement would lose it in the same way. A safe fix must tell which rules of inference each stored run was planned by, and hand rows over between them. A delay is the lesser fault, so we took the change back, and the test is marked `@KnownBug`.

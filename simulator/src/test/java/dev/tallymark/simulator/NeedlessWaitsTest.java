@@ -144,7 +144,28 @@ class NeedlessWaitsTest {
     assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
   }
 
-  /** The parcel's container has been scanned, so no close could make it an answer. */
+  @Test
+  @KnownBug("at the end of the window")
+  void theRowsOfASlidingWindowAreCountedWhenItEnds() {
+    Deployment program =
+        fleet.deploy(
+            "busy",
+            """
+            .decl on(parcel: symbol, start: time)
+            on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 2h, 1h).
+            .decl busy(start: time, parcels: number) .output busy
+            busy(w, n) :- on(_, w), n = count : { on(_, w) }.
+            """);
+    fleet.scan("P", "d000", HOUR, "arrive");
+
+    fleet.close(2 * HOUR - 1, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .as("at the end of the window")
+        .containsExactly(List.of(0L, 1L));
+  }
+
+  /** A later row refutes the scan already, so no close could make it an answer. */
   @Test
   void waitingNamesNobodyForACandidateThatIsRefuted() {
     assertThat(waitingBeside(1)).isEmpty();
