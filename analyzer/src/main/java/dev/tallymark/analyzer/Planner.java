@@ -2,8 +2,8 @@ package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.blind.Blinding;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
-import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -48,7 +48,9 @@ public final class Planner {
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
-            .then(_ -> Order.remembering(() -> Blinding.plan(analysis, layout, Planner::planOnValues)))
+            .then(
+                _ ->
+                    Order.remembering(() -> Blinding.plan(analysis, layout, Planner::planOnValues)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()

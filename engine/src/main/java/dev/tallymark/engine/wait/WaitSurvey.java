@@ -22,8 +22,7 @@ public final class WaitSurvey {
   private int row = Rows.NONE;
 
   public WaitSurvey(List<Waiting> all) {
-    if (all.stream().mapToLong(Waiting::rowsWithSeveralWaits).sum()
-        > Holdups.MOST_ROWS_LOOKED_AT) {
+    if (all.stream().mapToLong(Waiting::rowsWithSeveralWaits).sum() > Holdups.MOST_ROWS_LOOKED_AT) {
       all.stream().filter(one -> one.rowsWithSeveralWaits() > 0).forEach(left::add);
     }
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Random programs over {@link RandomCases#SCHEMA} in which any kind of subgoal may stand in any
  * body. So there are ticks inside negations, alternatives inside aggregates, relations with no
- * column or no rule, and recursions through points that read only ticks or tables. Many are refused.
+ * column or no rule, and recursions through points that read only ticks or tables. Many are
+ * refused.
  */
 public final class FreePrograms {
   private static final int DEEPEST = 2;
@@ -380,7 +381,8 @@ public final class FreePrograms {
     return switch (chance.between(0, 5)) {
       case 0, 1 -> "bucket(%s, %s)".formatted(time, period());
       case 2 -> "%s(%s, %s)".formatted(chance.of("min", "max"), time, value(TIME, scope));
-      case 3 -> inDays ? "%s(%s, %s)".formatted(chance.of("start_of", "end_of"), time, calendar()) : time;
+      case 3 ->
+          inDays ? "%s(%s, %s)".formatted(chance.of("start_of", "end_of"), time, calendar()) : time;
       default -> "%s + (%s)".formatted(time, length(chance.between(-2, 2)));
     };
   }
