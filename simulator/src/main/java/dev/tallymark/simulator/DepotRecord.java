@@ -49,10 +49,14 @@ final class DepotRecord {
   private int schemaRevision;
   private boolean mending;
   private boolean lost;
+  private boolean onOldMachines;
   private boolean wasRestored;
 
   /** It has only a backup of its log, and has not gone on from that yet. */
   private boolean restoring;
+
+  /** How many committed entries that backup has. */
+  private int backedUp;
 
   private Optional<Entry.ClockSetting> clockSetting = Optional.empty();
 
@@ -119,9 +123,19 @@ final class DepotRecord {
   }
 
   /** If it goes on from that backup, then whatever the backup lacks was never committed. */
-  void restoreFromBackup() {
+  void restoreFromBackup(Disk backup) {
+    var log = new Log(backup, streams);
+    backedUp = digests.size();
+    while (backedUp > 0 && !log.passesThrough(new Point(backedUp, digests.get(backedUp - 1)))) {
+      backedUp--;
+    }
     wasRestored = true;
     restoring = true;
+  }
+
+  /** Meanwhile no scanner calls it, and what it writes by itself is not part of its history. */
+  void setOnOldMachines(boolean old) {
+    onOldMachines = old;
   }
 
   boolean wasRestored() {
@@ -151,7 +165,7 @@ final class DepotRecord {
   }
 
   private void read(CommittedLog log) {
-    if (!log.leads()) {
+    if (!log.leads() || onOldMachines) {
       return;
     }
     if (restoring) {
@@ -183,6 +197,7 @@ final class DepotRecord {
     while (left > log.start() && log.prefix(left).digest() != digests.get(left - 1)) {
       left--;
     }
+    Violation.check(left >= backedUp, "a restored site has all that its backup had", name, left, backedUp);
     if (left == digests.size()) {
       return;
     }

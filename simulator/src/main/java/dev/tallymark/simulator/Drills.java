@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 final class Drills {
   static final long FIRST_SEED = 10_000_000;
 
+  /** From here on they also have a {@link Rollback}, {@link OldMachines} or a {@link SilentTally}. */
+  static final long FIRST_LATER_SEED = 20_000_000;
+
   private static final long LOOK_MILLIS = 200;
   private static final int LOOKS_FOR_A_COPY = 25;
 
@@ -28,6 +31,7 @@ final class Drills {
   private static final long CALM_MILLIS = 1_000;
 
   private final boolean on;
+  private final boolean later;
   private final Dice dice;
   private final Cluster cluster;
   private final World world;
@@ -36,12 +40,15 @@ final class Drills {
   private final Map<String, FakeDisk.Copy> oldTallyDisks = new TreeMap<>();
   private Optional<Silence> silence = Optional.empty();
   private Optional<SiteLoss> siteLoss = Optional.empty();
+  private Optional<Rollback> rollback = Optional.empty();
+  private Optional<OldMachines> oldMachines = Optional.empty();
   private Runnable whenHealed = () -> {};
   private boolean puttingBack;
   private boolean wasPutBack;
 
   Drills(long seed, Cluster cluster, Shape shape, Consumer<String> tell) {
     on = seed >= FIRST_SEED;
+    later = seed >= FIRST_LATER_SEED;
     dice = new Dice(new SplittableRandom(seed ^ 0xD8111));
     this.cluster = cluster;
     this.shape = shape;
@@ -61,7 +68,7 @@ final class Drills {
     }
     var spared = new ArrayList<>(cluster.depots().keySet());
     // The first depot stays, since a newcomer needs a sponsor that is still open.
-    if (spared.size() > 1 && dice.percent(50)) {
+    if (spared.size() > 1 && dice.percent(later ? 20 : 50)) {
       String doomed = SmallFleet.depot(dice.between(1, spared.size() - 1));
       spared.remove(doomed);
       loseSite(new SiteLoss(cluster, dice.split(), scanners.apply(doomed), losses, ledgers, tell));
@@ -80,6 +87,29 @@ final class Drills {
       puttingBack = true;
       whenHealed = () -> world.after(CALM_MILLIS, () -> putBack(losses, LOOKS_FOR_A_COPY));
     }
+    if (later && dice.percent(80)) {
+      rollback = Optional.of(new Rollback(cluster, dice.split(), shape, tell));
+    }
+    // Old machines that close by their clocks begin a second history before they hear anybody.
+    if (later && !shape.wallClock() && dice.percent(40)) {
+      DepotRecord depot = scanners.apply(dice.among(spared)).depot();
+      oldMachines = Optional.of(new OldMachines(cluster, dice.split(), shape, depot, tell));
+    }
+  }
+
+  Optional<Rollback> rollback() {
+    return rollback;
+  }
+
+  Optional<OldMachines> oldMachines() {
+    return oldMachines;
+  }
+
+  /** To be asked once, when all else has healed. */
+  Optional<SilentTally> silentTally() {
+    return later && cluster.newestFleet().shards().stream().allMatch(twins -> twins.size() > 1) && dice.percent(70)
+        ? Optional.of(new SilentTally(cluster, dice.split(), tell))
+        : Optional.empty();
   }
 
   /** The other faults have ended. */

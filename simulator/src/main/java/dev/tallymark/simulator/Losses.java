@@ -95,11 +95,16 @@ final class Losses {
       return false;
     }
     salvaging = OptionalLong.of(version);
+    atAllTalliesWhateverIsLost(harm);
+    return true;
+  }
+
+  /** The same, though the newest changes may be lost. */
+  void atAllTalliesWhateverIsLost(Runnable harm) {
     totalLosses++;
     cluster.tallies().forEach(machine -> cluster.copies().lose(machine.name()));
     harm.run();
     behind.addAll(voters.size() > 1 ? voters : List.of());
-    return true;
   }
 
   /** Whether all disks of a site may be replaced by a backup. */

@@ -1,4 +1,10 @@
 package dev.tallymark.simulator;
+import dev.tallymark.language.Language;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.Boundary;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Analysis;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -52,6 +58,7 @@ final class ProgramModel {
   private final Map<Long, Set<Row>> finals = new HashMap<>();
   private final Map<List<Long>, Set<Row>> between = new HashMap<>();
   private final Map<Long, Compiler.Compiled> plans = new HashMap<>();
+  private final Map<List<Object>, List<String>> gaps = new HashMap<>();
   private @Nullable Plan inOneProcess;
   private @Nullable Model lastModel;
 
@@ -85,7 +92,35 @@ final class ProgramModel {
     return through == Time.FOR_EVER
         ? followingFrom(through)
         : finals.computeIfAbsent(
-            through, _ -> finalThrough(planInOneProcess(), since, Time.NEVER, through));
+            through, _ -> checked(finalThrough(planInOneProcess(), since, Time.NEVER, through), through));
+  }
+
+  /** A need that is too small would let a row pass for an earlier version's, or for one before a start. */
+  private Set<Row> checked(Set<Row> covered, long through) {
+    for (Row row : covered) {
+      Violation.check(
+          followingFrom(through).contains(row) && followingFrom(Time.FOR_EVER).contains(row),
+          "what one engine makes final follows by the oracle, then and in the end",
+          row,
+          through,
+          version.source());
+    }
+    return covered;
+  }
+
+  /** The outputs of which a replacement's reply warns that a row can fall between the two. */
+  List<String> outputsWithGap(ProgramModel next, long until) {
+    return gaps.computeIfAbsent(
+        List.of(next, until), _ -> new Boundary(analysis(), next.analysis(), until).withGap());
+  }
+
+  private Analysis analysis() {
+    var tables = new TreeMap<String, String>();
+    statics.forEach((name, rows) -> tables.put(name, RunScope.tableName(name, rows.hashCode())));
+    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
+    return Language.check(Revisions.schema(version.schemaRevision()), new Source("program", version.source()))
+        .then(program -> Analyzer.analyze(ScopedProgram.of(program, scope)))
+        .orElseThrow();
   }
 
   /**

@@ -88,7 +88,7 @@ final class Seals {
     long closed =
         cluster.genesis().fleet().sites().keySet().stream()
             .map(cluster.depots()::get)
-            .filter(depot -> !depot.isLost())
+            .filter(depot -> !cluster.isWrittenOff(depot.name()))
             .mapToLong(
                 depot ->
                     IntStream.range(0, Revisions.NEWEST.streams().size())

@@ -91,7 +91,7 @@ public final class Simulation {
             cluster.genesis().fleet().retention().isReplayable());
     growth =
         new SchemaGrowth(
-            seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);
+            seed, cluster, shape, operator, scanners.values(), this::addUnlessTooLate);
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
@@ -141,7 +141,7 @@ public final class Simulation {
     addOffloaded();
     if (workload.isBlinded()) {
       BlindedValues.watch(cluster, seen);
-      if (seed % 4 == 3) {
+      if (isCapped()) {
         // It is never reached, but the depots have to draw on it under the faults.
         var cap = new Change.CapDisclosures(DisclosureCap.FLEET, OptionalLong.of(1L << 40));
         operator.after(0, cap, _ -> tell("capped disclosures"));
@@ -162,6 +162,8 @@ public final class Simulation {
     drills.healed();
     await("what the operator has begun comes to an end", 3L * shape.millis(), drills::underWay);
     drills.silence().ifPresent(this::demandAnswersDuring);
+    drills.rollback().ifPresent(rollback -> loseChanges(rollback, losses));
+    drills.oldMachines().ifPresent(this::putSiteBack);
     recover();
     losses.checkNothingElseWasLost();
     closeAndAwaitProgress();
@@ -187,6 +189,10 @@ public final class Simulation {
             judges.stream()
                 .filter(judge -> !judge.isRemoved())
                 .flatMap(judge -> Comparison.differences(cluster, judge)));
+  }
+
+  private boolean isCapped() {
+    return workload.isBlinded() && seed % 4 == 3;
   }
 
   private void open(DepotRecord depot) {
@@ -251,7 +257,7 @@ public final class Simulation {
   }
 
   /** If its facts have expired it is left out. */
-  private void addUnderLaterSchema(Change.AddProgram add) {
+  private void addUnlessTooLate(Change.AddProgram add) {
     operator.after(
         dice.upToOneOf(0, shape.millis() / 5),
         priorities.draw(add),
@@ -327,6 +333,7 @@ public final class Simulation {
                 _ -> {
                   tell("removed " + name);
                   if (dice.percent(50)) {
+                    seen.merge("names used again", 1L, Long::sum);
                     addProgram(name, draw, false);
                   }
                 });
@@ -393,8 +400,7 @@ public final class Simulation {
         3L * shape.millis(),
         () ->
             Stream.concat(
-                Stream.of("the operator").filter(_ -> !operator.hasMadeItsChanges()),
-                scripts.stream()
+                busyOperator(), scripts.stream()
                     .filter(script -> others.contains(script.depot()) && !script.isDone())
                     .map(script -> script.depot().name())));
     if (!shape.wallClock()) {
@@ -443,7 +449,56 @@ public final class Simulation {
     return added;
   }
 
-  private void recover() {
+  /** The voters lose changes that they have confirmed, and then make others. */
+  private void loseChanges(Rollback rollback, Losses losses) {
+    awaitCalm();
+    if (!rollback.isPossible()) {
+      return;
+    }
+    rollback.deafenAllButTheWitness();
+    addUnlessTooLate(workload.compiled(workload.program(Rollback.PROGRAM)));
+    rollback.change(operator, priorities);
+    await("depots that do not hear the catalog hold up no change", 3L * shape.millis(), this::busyOperator);
+    world.run(dice.upToOneOf(0, 3_000, 15_000));
+    // A program whose removal is lost has to be subscribed to again.
+    subscribers.stream().filter(one -> one.judge().isRemoved()).forEach(Subscriber::leave);
+    long lost = rollback.putBack(losses);
+    await(
+        "voters on old disks go on without a silent depot",
+        0,
+        () -> Stream.of("the catalog").filter(_ -> cluster.newestFleet().version() == lost));
+    subscribers.removeIf(one -> one.hasLeft() && !one.judge().isRemoved());
+    addUnlessTooLate(workload.compiled(workload.program(Rollback.PROGRAM)));
+    await("a silent depot holds up no call at the others", 3L * shape.millis(), this::busyOperator);
+    world.run(dice.upToOneOf(0, 3_000, 15_000));
+    rollback.end();
+    subscribeAtEveryNode();
+    seen.put("confirmed changes lost", rollback.changesLost());
+  }
+
+  private void putSiteBack(OldMachines old) {
+    awaitCalm();
+    if (old.putBack()) {
+      world.run(10_000);
+      await("a site on old machines stops once it hears a tally node", 0, old::unnoticed);
+      world.run(dice.upToOneOf(0, 15_000));
+      old.bringNewerDisks();
+      seen.put("sites on old machines", 1L);
+    }
+  }
+
+  private void awaitCalm() {
+    awaitEveryCall();
+    world.run(10_000);
+    await("every node serves again", 0, this::unwell);
+    await("every tally node is a copy again", 0, cluster.copies()::notWhole);
+  }
+
+  private Stream<String> busyOperator() {
+    return Stream.of("the operator").filter(_ -> !operator.hasMadeItsChanges());
+  }
+
+  private void awaitEveryCall() {
     // The scripts and the operator may have as much of their day left as a day is long.
     await(
         "every call succeeds in the end",
@@ -454,6 +509,10 @@ public final class Simulation {
                     Stream.of("a script").filter(_ -> !scripts.stream().allMatch(Script::isDone)),
                     busyScanners())
                 .flatMap(names -> names));
+  }
+
+  private void recover() {
+    awaitEveryCall();
     long idle = world.steps();
     subscribers.forEach(Subscriber::settleDown);
     // Stragglers arrive, and a failover that had begun runs its course.
@@ -462,6 +521,10 @@ public final class Simulation {
     scanners.values().forEach(scanner -> scanner.depot().machines().forEach(scanner::probeAt));
     await("every call is answered", 0, this::busyScanners);
     askEveryTallyNode();
+    if (judges.stream().anyMatch(Judge::mayHaveLostAnswers)) {
+      // Labeled answers have taken the place of the lost ones, below every subscriber's cursor.
+      subscribeAtEveryNode();
+    }
     world.run(5_000);
     judges.stream()
         .filter(judge -> !judge.isRemoved())
@@ -517,10 +580,9 @@ public final class Simulation {
   private void checkShown(TwinView.Depot shown) {
     DepotRecord depot = cluster.depots().get(shown.name());
     for (int stream = 0; stream < shown.closes().size(); stream++) {
+      long through = shown.closes().get(stream).mark().through();
       Violation.check(
-          depot != null
-              && (depot.isLost()
-                  || shown.closes().get(stream).mark().through() <= depot.closed(stream)),
+          depot != null && (through <= depot.closed(stream) || (through == Time.FOR_EVER && cluster.isWrittenOff(depot.name()))),
           "a close that is shown was made",
           shown);
     }
@@ -544,8 +606,8 @@ public final class Simulation {
     if (waiting.stream().equals(Tally.Waiting.DISCLOSURE)) {
       // Every other site serves by now, and would have replied.
       Violation.check(
-          depot != null && cluster.depots().values().stream().anyMatch(DepotRecord::isLost),
-          "no disclosure is overdue in a healed cluster, unless a site is lost",
+          depot != null && depot.isLost(),
+          "no disclosure is overdue in a healed cluster, but at a site that is lost",
           waiting);
       return;
     }
@@ -558,19 +620,37 @@ public final class Simulation {
   }
 
   private void closeAndAwaitProgress() {
+    // A cap is drawn on in the catalog, which may have no quorum without that node.
+    Optional<SilentTally> silent = isCapped() ? Optional.empty() : drills.silentTally();
+    if (silent.isPresent()) {
+      await("every tally node is a copy again", 0, cluster.copies()::notWhole);
+      silent.get().begin();
+    }
     long through = shape.wallClock() ? world.wallMillis() : Workload.LAST + dice.between(1, 5);
     tell("closing through " + through);
 
     if (!shape.wallClock()) {
       closeAll(through);
     }
+    silent.ifPresent(one -> awaitProgressBeside(one, through));
     await(
         "every seal closes",
         0,
         () ->
             subscribers.stream()
                 .filter(
-                    one -> one.judge().isRemoved() ? !one.hasEnded() : one.progress() < through));
+                    one -> one.judge().isRemoved() ? !one.hasEnded() && !one.hasLeft() : one.progress() < through));
+  }
+
+  private void awaitProgressBeside(SilentTally silent, long through) {
+    List<Subscriber> atEveryNode = subscribeAtEveryNode();
+    await(
+        "a silent tally node delays no answer at the others",
+        0,
+        () -> atEveryNode.stream().filter(one -> one.isAtOneOf(silent.others()) && one.progress() < through));
+    silent.end();
+    await("every node serves again", 0, this::unwell);
+    seen.put("tally nodes silent while depots closed", 1L);
   }
 
   /** No later seal can make up for these. */
@@ -627,6 +707,7 @@ public final class Simulation {
                 .map(Machine::name));
     seen.put(
         "answers on part of the history", running.stream().mapToLong(Judge::answersOnPart).sum());
+    seen.put("answers handed over", running.stream().mapToLong(judge -> judge.models().rowsHandedOver()).sum());
     seen.put("answers", running.stream().mapToLong(judge -> judge.model().size()).sum());
   }
 

@@ -111,7 +111,7 @@ final class SiteLoss {
       return;
     }
     tell.accept(depot.name() + " is left with " + (whole ? "a whole backup" : "an old backup"));
-    depot.restoreFromBackup();
+    depot.restoreFromBackup(FakeDisk.viewOf(backup));
     ledgers.forget(depot);
     depot.machines().forEach(Machine::wipe);
     depot.machines().forEach(Machine::unplug);

@@ -89,6 +89,10 @@ final class Subscriber {
     return ended;
   }
 
+  boolean hasLeft() {
+    return left;
+  }
+
   boolean isAtOneOf(List<Machine<Node.AtTally>> machines) {
     return nodes.stream().anyMatch(machines::contains);
   }

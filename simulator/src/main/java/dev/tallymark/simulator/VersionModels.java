@@ -1,4 +1,6 @@
 package dev.tallymark.simulator;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +30,9 @@ final class VersionModels {
   /** One source and one set of tables give the answers that only the later of two times covers. */
   private record Stretch(long after, long through, ProgramModel model) {}
 
+  /** A row that fell between two versions. It is due when the earlier one's rules make it final. */
+  private record HandedOver(Row row, ProgramModel old) {}
+
   private record Meaning(
       String source, int schemaRevision, Map<String, List<List<Object>>> statics) {}
 
@@ -36,6 +41,7 @@ final class VersionModels {
   private final Deployment program;
   private final Map<Meaning, ProgramModel> models = new HashMap<>();
   private @Nullable List<Stretch> stretches;
+  private @Nullable List<HandedOver> handedOver;
 
   VersionModels(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
@@ -71,12 +77,18 @@ final class VersionModels {
                 one.model.followingFrom(one.through).stream()
                     .filter(row -> owes(one, row, one.through))
                     .forEach(owed::add));
+    handedOver().forEach(one -> owed.add(one.row));
     return owed;
+  }
+
+  long rowsHandedOver() {
+    return handedOver().size();
   }
 
   boolean isOwedBy(Row row, long progress) {
     return stretches().stream()
-        .anyMatch(one -> one.after < progress && owes(one, row, Math.min(progress, one.through)));
+        .anyMatch(one -> one.after < progress && owes(one, row, Math.min(progress, one.through)))
+        || handedOver().stream().anyMatch(one -> one.row.equals(row) && one.old.isFinalThrough(row, progress));
   }
 
   /** Whether it follows from the facts up to that time, in some version. */
@@ -135,6 +147,35 @@ final class VersionModels {
         .anyMatch(
             one ->
                 one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
+  }
+
+  private List<HandedOver> handedOver() {
+    if (handedOver == null) {
+      handedOver = IntStream.range(1, stretches().size()).boxed().flatMap(this::handedOverTo).toList();
+    }
+    return handedOver;
+  }
+
+  /**
+   * The rows that the rules before a stretch make final only after it has begun, and that each
+   * version derives until then, unless one of those has them in its own time.
+   */
+  private Stream<HandedOver> handedOverTo(int place) {
+    Stretch old = stretches().get(place - 1);
+    List<Stretch> later = stretches().subList(place, stretches().size());
+    return old.model.followingFrom(Time.FOR_EVER).stream()
+        .filter(row -> !old.model.isFinalThrough(row, old.through))
+        .filter(row -> stretches().stream().noneMatch(one -> owes(one, row, one.through)))
+        .filter(
+            row ->
+                later.stream()
+                    .takeWhile(one -> !old.model.isFinalThrough(row, one.after))
+                    .allMatch(
+                        one ->
+                            one.model.followingFrom(Time.FOR_EVER).contains(row)
+                                && one.model.isFinalThrough(row, one.after)
+                                && !old.model.outputsWithGap(one.model, old.through).contains(row.relation())))
+        .map(row -> new HandedOver(row, old.model));
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
 class DrillsTest {
   static final int SEEDS = 80;
+  static final int LATER_SEEDS = 40;
 
   private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
 
@@ -27,6 +28,23 @@ class DrillsTest {
             "sites written off",
             "whole backups restored",
             "all tally disks put back")
+        .allSatisfy(count -> assertThat(count).isPositive());
+  }
+
+  @Test
+  void andWhenTheCatalogLosesChangesASiteGoesBackOrATallyNodeIsSilent() throws InterruptedException {
+    Campaign campaign =
+        Campaign.run(Drills.FIRST_LATER_SEED, LATER_SEEDS, OptionalInt.empty(), THREADS, _ -> {});
+    assertThat(
+            campaign.failures().stream()
+                .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))
+        .isEmpty();
+    assertThat(campaign.seen())
+        .extractingByKeys(
+            "confirmed changes lost",
+            "sites on old machines",
+            "tally nodes silent while depots closed",
+            "names used again")
         .allSatisfy(count -> assertThat(count).isPositive());
   }
 }

@@ -11,11 +11,12 @@ import java.util.stream.Collectors;
 /**
  * A seeded bug, as {@code mutants.txt} describes it.
  *
- * @param checks each must fail: {@link #SEEDS}, {@link #DRILLS}, or a test
+ * @param checks each must fail: {@link #SEEDS}, {@link #DRILLS}, {@link #LATER_DRILLS}, or a test
  */
 record Mutant(String name, List<Edit> edits, List<String> checks) {
   static final String SEEDS = "seeds";
   static final String DRILLS = "drills";
+  static final String LATER_DRILLS = "later drills";
   static final Path HOME = Path.of(System.getProperty("tallymark.home"));
 
   /** {@code file} is {@code module/package/Class}. */

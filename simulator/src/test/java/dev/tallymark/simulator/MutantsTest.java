@@ -103,6 +103,12 @@ class MutantsTest {
 
   private static Optional<String> run(MutatedSystem system, String check, int seeds)
       throws ReflectiveOperationException {
+    if (check.startsWith(Mutant.LATER_DRILLS)) {
+      return system.simulate(
+          Drills.FIRST_LATER_SEED,
+          Math.min(seeds, DrillsTest.LATER_SEEDS),
+          check.substring(Mutant.LATER_DRILLS.length()).strip());
+    }
     if (check.startsWith(Mutant.DRILLS)) {
       return system.simulate(
           Drills.FIRST_SEED,

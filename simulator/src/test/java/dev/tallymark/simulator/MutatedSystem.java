@@ -60,7 +60,7 @@ final class MutatedSystem extends ClassLoader {
                 checks.stream()
                     .map(
                         check ->
-                            check.startsWith(Mutant.SEEDS) || check.startsWith(Mutant.DRILLS)
+                            Stream.of(Mutant.SEEDS, Mutant.DRILLS, Mutant.LATER_DRILLS).anyMatch(check::startsWith)
                                 ? "simulator"
                                 : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)

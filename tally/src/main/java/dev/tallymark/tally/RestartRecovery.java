@@ -1,4 +1,6 @@
 package dev.tallymark.tally;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -121,8 +123,37 @@ final class RestartRecovery {
                   .map(depot -> requireNonNull(fleet.sites().get(depot)))
                   .toList());
     }
+    fleet.sites().values().forEach(site -> allowForNewcomer(site, fleet));
     tallies = fleet.tallies();
     removedNodes = fleet.membership().removed().size();
+  }
+
+  /**
+   * A depot may be admitted after the others have replied, at a time below the closes that they
+   * spoke of. Those subscribers had nothing of it, so their progress stopped at that time (I7).
+   */
+  private void allowForNewcomer(Site site, Fleet fleet) {
+    if (!(logs instanceof DepotLogs known)
+        || site.joinedAt().isEmpty()
+        || known.closes().roster().indexOf(site.depot()) >= 0) {
+      return;
+    }
+    long joinedAt = site.joinedAt().getAsLong();
+    List<Integer> ended = site.status().closes().endedStreams();
+    List<Long> others =
+        IntStream.range(0, known.closes().streams()).mapToObj(known.closes()::through).toList();
+    List<Long> closes =
+        IntStream.range(0, others.size())
+            .mapToObj(stream -> Math.min(others.get(stream), ended.contains(stream) ? Time.FOR_EVER : joinedAt))
+            .toList();
+    if (!closes.equals(others)) {
+      ends.putIfAbsent(site.depot(), new LogEnd(0, 0, closes, Time.NEVER, Time.NEVER));
+      logs =
+          logsOf(
+              Stream.concat(known.closes().roster().names().stream(), Stream.of(site.depot()))
+                  .map(depot -> requireNonNull(fleet.sites().get(depot)))
+                  .toList());
+    }
   }
 
   /**

@@ -1,0 +1,74 @@
+package dev.tallymark.simulator;
+
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.fakes.Machine;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * All machines of a site go back to one earlier moment, with no {@code restore}. The site must stop
+ * by itself, and serve again when its newer disks are brought back.
+ */
+final class OldMachines {
+  private final Cluster cluster;
+  private final DepotRecord depot;
+  private final Consumer<String> tell;
+  private Map<String, FakeDisk.Copy> older = Map.of();
+  private Map<String, FakeDisk.Copy> newer = Map.of();
+
+  OldMachines(Cluster cluster, Dice dice, Shape shape, DepotRecord depot, Consumer<String> tell) {
+    this.cluster = cluster;
+    this.depot = depot;
+    this.tell = tell;
+    cluster.world().after(dice.between(0, shape.millis()), () -> older = copies());
+  }
+
+  /** Says whether it was done, which is only if the old disks lack something. */
+  boolean putBack() {
+    if (cluster.newestFleet().programs().isEmpty()
+        || older.values().stream().anyMatch(copy -> depot.isAllOn(FakeDisk.viewOf(copy)))) {
+      return false;
+    }
+    tell.accept("the machines of " + depot.name() + " go back");
+    newer = copies();
+    depot.setOnOldMachines(true);
+    startFrom(older);
+    return true;
+  }
+
+  /** The machines that still lead the site, or are down. */
+  Stream<String> unnoticed() {
+    return depot.machines().stream()
+        .filter(machine -> !machine.isUp() || machine.node().depot().log().leads() )
+        .map(machine -> machine.name() + " " + (machine.isUp() ? machine.node().health() : ""));
+  }
+
+  
+
+  void bringNewerDisks() {
+    Violation.check(unnoticed().findAny().isEmpty(), "an old copy stays stopped", depot.name());
+    tell.accept(depot.name() + " gets its newer disks");
+    startFrom(newer);
+    depot.setOnOldMachines(false);
+  }
+
+  private Map<String, FakeDisk.Copy> copies() {
+    var copies = new TreeMap<String, FakeDisk.Copy>();
+    depot.machines().forEach(machine -> copies.put(machine.name(), machine.disk().copy()));
+    return copies;
+  }
+
+  private void startFrom(Map<String, FakeDisk.Copy> disks) {
+    
+    for (Machine<Node.AtDepot> machine : depot.machines()) {
+      if (disks.get(machine.name()) instanceof FakeDisk.Copy disk) {
+        machine.restore(disk);
+      } else {
+        machine.wipe();
+      }
+    }
+    depot.machines().forEach(Machine::start);
+  }
+}
