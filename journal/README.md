@@ -260,6 +260,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
+- [A replacement waited for closes that a newcomer had never made](a-replacement-waited-for-a-newcomers-closes.md)
 - [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md)
 - [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.

@@ -346,7 +346,11 @@ public final class Simulation {
         fleet -> {
           tell(name + " comes too late for its facts");
           long since = fleet.retention().expiredThrough() + 1;
-          addProgram(0, new Change.AddProgram(name, add.source(), since, true), draw, toBeRemoved);
+          var later = new Change.AddProgram(name, add.source(), since, true);
+          // A `start` leaves out the rules that no output uses, and one of those may be refused.
+          if (workload.isAccepted(later)) {
+            addProgram(0, later, draw, toBeRemoved);
+          }
         });
   }
 
@@ -468,7 +472,10 @@ public final class Simulation {
         0,
         () -> Stream.of("the catalog").filter(_ -> cluster.newestFleet().version() == lost));
     subscribers.removeIf(one -> one.hasLeft() && !one.judge().isRemoved());
-    addUnlessTooLate(workload.compiled(workload.program(Rollback.PROGRAM)));
+    // News that was on its way can have saved it.
+    if (!cluster.newestFleet().programs().containsKey(Rollback.PROGRAM)) {
+      addUnlessTooLate(workload.compiled(workload.program(Rollback.PROGRAM)));
+    }
     await("a silent depot holds up no call at the others", 3L * shape.millis(), this::busyOperator);
     world.run(dice.upToOneOf(0, 3_000, 15_000));
     rollback.end();
