@@ -249,6 +249,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public void checkName(Deployment program, Consumer<Boolean> done) {
+    replacements.checkName(program, done);
+  }
+
+  @Override
   public List<Relation> outputs(Deployment program) {
     return planOf(program).plan().outputs();
   }
