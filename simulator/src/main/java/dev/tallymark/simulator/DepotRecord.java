@@ -197,7 +197,8 @@ final class DepotRecord {
     while (left > log.start() && log.prefix(left).digest() != digests.get(left - 1)) {
       left--;
     }
-    Violation.check(left >= backedUp, "a restored site has all that its backup had", name, left, backedUp);
+    Violation.check(
+        left >= backedUp, "a restored site has all that its backup had", name, left, backedUp);
     if (left == digests.size()) {
       return;
     }

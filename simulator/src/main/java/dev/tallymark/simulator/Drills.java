@@ -21,7 +21,9 @@ import java.util.stream.Stream;
 final class Drills {
   static final long FIRST_SEED = 10_000_000;
 
-  /** From here on they also have a {@link Rollback}, {@link OldMachines} or a {@link SilentTally}. */
+  /**
+   * From here on they also have a {@link Rollback}, {@link OldMachines} or a {@link SilentTally}.
+   */
   static final long FIRST_LATER_SEED = 20_000_000;
 
   private static final long LOOK_MILLIS = 200;
@@ -107,7 +109,9 @@ final class Drills {
 
   /** To be asked once, when all else has healed. */
   Optional<SilentTally> silentTally() {
-    return later && cluster.newestFleet().shards().stream().allMatch(twins -> twins.size() > 1) && dice.percent(70)
+    return later
+            && cluster.newestFleet().shards().stream().allMatch(twins -> twins.size() > 1)
+            && dice.percent(70)
         ? Optional.of(new SilentTally(cluster, dice.split(), tell))
         : Optional.empty();
   }

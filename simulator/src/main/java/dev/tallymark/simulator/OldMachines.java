@@ -41,11 +41,9 @@ final class OldMachines {
   /** The machines that still lead the site, or are down. */
   Stream<String> unnoticed() {
     return depot.machines().stream()
-        .filter(machine -> !machine.isUp() || machine.node().depot().log().leads() )
+        .filter(machine -> !machine.isUp() || machine.node().depot().log().leads())
         .map(machine -> machine.name() + " " + (machine.isUp() ? machine.node().health() : ""));
   }
-
-  
 
   void bringNewerDisks() {
     Violation.check(unnoticed().findAny().isEmpty(), "an old copy stays stopped", depot.name());
@@ -61,7 +59,7 @@ final class OldMachines {
   }
 
   private void startFrom(Map<String, FakeDisk.Copy> disks) {
-    
+
     for (Machine<Node.AtDepot> machine : depot.machines()) {
       if (disks.get(machine.name()) instanceof FakeDisk.Copy disk) {
         machine.restore(disk);

@@ -1,12 +1,11 @@
 package dev.tallymark.simulator;
-import dev.tallymark.language.Language;
-import dev.tallymark.analyzer.lookback.ScopedProgram;
-import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.lookback.Boundary;
-import dev.tallymark.analyzer.Analyzer;
-import dev.tallymark.analyzer.Analysis;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.Boundary;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -15,6 +14,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -92,10 +92,14 @@ final class ProgramModel {
     return through == Time.FOR_EVER
         ? followingFrom(through)
         : finals.computeIfAbsent(
-            through, _ -> checked(finalThrough(planInOneProcess(), since, Time.NEVER, through), through));
+            through,
+            _ -> checked(finalThrough(planInOneProcess(), since, Time.NEVER, through), through));
   }
 
-  /** A need that is too small would let a row pass for an earlier version's, or for one before a start. */
+  /**
+   * A need that is too small would let a row pass for an earlier version's, or for one before a
+   * start.
+   */
   private Set<Row> checked(Set<Row> covered, long through) {
     for (Row row : covered) {
       Violation.check(
@@ -118,7 +122,8 @@ final class ProgramModel {
     var tables = new TreeMap<String, String>();
     statics.forEach((name, rows) -> tables.put(name, RunScope.tableName(name, rows.hashCode())));
     var scope = new RunScope(Time.FOR_EVER, tables, List.of());
-    return Language.check(Revisions.schema(version.schemaRevision()), new Source("program", version.source()))
+    return Language.check(
+            Revisions.schema(version.schemaRevision()), new Source("program", version.source()))
         .then(program -> Analyzer.analyze(ScopedProgram.of(program, scope)))
         .orElseThrow();
   }

@@ -3,10 +3,10 @@ package dev.tallymark.simulator;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,7 +55,10 @@ final class Rollback {
             .lose(
                 message ->
                     message.topic() == Topic.CATALOG
-                        && cluster.depotOf(message.to()).filter(one -> !one.equals(witness)).isPresent());
+                        && cluster
+                            .depotOf(message.to())
+                            .filter(one -> !one.equals(witness))
+                            .isPresent());
   }
 
   /** Perhaps removes programs or changes their lanes, moves a shard, and has a spare step in. */

@@ -49,8 +49,10 @@ final class SilentTally {
             yield silent::resume;
           }
           case CUT_OFF -> network.isolate(List.of(name));
-          case UNHEARD -> network.lose(message -> message.from().equals(name) && !message.to().equals(name));
-          case DEAF -> network.lose(message -> message.to().equals(name) && !message.from().equals(name));
+          case UNHEARD ->
+              network.lose(message -> message.from().equals(name) && !message.to().equals(name));
+          case DEAF ->
+              network.lose(message -> message.to().equals(name) && !message.from().equals(name));
         };
     if (dice.percent(50)) {
       Machine<? extends Node> other =

@@ -90,8 +90,7 @@ public final class Simulation {
             workload.schema(),
             cluster.genesis().fleet().retention().isReplayable());
     growth =
-        new SchemaGrowth(
-            seed, cluster, shape, operator, scanners.values(), this::addUnlessTooLate);
+        new SchemaGrowth(seed, cluster, shape, operator, scanners.values(), this::addUnlessTooLate);
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
@@ -404,7 +403,8 @@ public final class Simulation {
         3L * shape.millis(),
         () ->
             Stream.concat(
-                busyOperator(), scripts.stream()
+                busyOperator(),
+                scripts.stream()
                     .filter(script -> others.contains(script.depot()) && !script.isDone())
                     .map(script -> script.depot().name())));
     if (!shape.wallClock()) {
@@ -462,7 +462,10 @@ public final class Simulation {
     rollback.deafenAllButTheWitness();
     addUnlessTooLate(workload.compiled(workload.program(Rollback.PROGRAM)));
     rollback.change(operator, priorities);
-    await("depots that do not hear the catalog hold up no change", 3L * shape.millis(), this::busyOperator);
+    await(
+        "depots that do not hear the catalog hold up no change",
+        3L * shape.millis(),
+        this::busyOperator);
     world.run(dice.upToOneOf(0, 3_000, 15_000));
     // A program whose removal is lost has to be subscribed to again.
     subscribers.stream().filter(one -> one.judge().isRemoved()).forEach(Subscriber::leave);
@@ -589,7 +592,9 @@ public final class Simulation {
     for (int stream = 0; stream < shown.closes().size(); stream++) {
       long through = shown.closes().get(stream).mark().through();
       Violation.check(
-          depot != null && (through <= depot.closed(stream) || (through == Time.FOR_EVER && cluster.isWrittenOff(depot.name()))),
+          depot != null
+              && (through <= depot.closed(stream)
+                  || (through == Time.FOR_EVER && cluster.isWrittenOff(depot.name()))),
           "a close that is shown was made",
           shown);
     }
@@ -646,7 +651,10 @@ public final class Simulation {
         () ->
             subscribers.stream()
                 .filter(
-                    one -> one.judge().isRemoved() ? !one.hasEnded() && !one.hasLeft() : one.progress() < through));
+                    one ->
+                        one.judge().isRemoved()
+                            ? !one.hasEnded() && !one.hasLeft()
+                            : one.progress() < through));
   }
 
   private void awaitProgressBeside(SilentTally silent, long through) {
@@ -654,7 +662,9 @@ public final class Simulation {
     await(
         "a silent tally node delays no answer at the others",
         0,
-        () -> atEveryNode.stream().filter(one -> one.isAtOneOf(silent.others()) && one.progress() < through));
+        () ->
+            atEveryNode.stream()
+                .filter(one -> one.isAtOneOf(silent.others()) && one.progress() < through));
     silent.end();
     await("every node serves again", 0, this::unwell);
     seen.put("tally nodes silent while depots closed", 1L);
@@ -714,7 +724,9 @@ public final class Simulation {
                 .map(Machine::name));
     seen.put(
         "answers on part of the history", running.stream().mapToLong(Judge::answersOnPart).sum());
-    seen.put("answers handed over", running.stream().mapToLong(judge -> judge.models().rowsHandedOver()).sum());
+    seen.put(
+        "answers handed over",
+        running.stream().mapToLong(judge -> judge.models().rowsHandedOver()).sum());
     seen.put("answers", running.stream().mapToLong(judge -> judge.model().size()).sum());
   }
 

@@ -1,6 +1,4 @@
 package dev.tallymark.simulator;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,8 +87,10 @@ final class VersionModels {
 
   boolean isOwedBy(Row row, long progress) {
     return stretches().stream()
-        .anyMatch(one -> one.after < progress && owes(one, row, Math.min(progress, one.through)))
-        || handedOver().stream().anyMatch(one -> one.row.equals(row) && one.old.isFinalThrough(row, progress));
+            .anyMatch(
+                one -> one.after < progress && owes(one, row, Math.min(progress, one.through)))
+        || handedOver().stream()
+            .anyMatch(one -> one.row.equals(row) && one.old.isFinalThrough(row, progress));
   }
 
   /** Whether it follows from the facts up to that time, in some version. */
@@ -151,7 +153,8 @@ final class VersionModels {
 
   private List<HandedOver> handedOver() {
     if (handedOver == null) {
-      handedOver = IntStream.range(1, stretches().size()).boxed().flatMap(this::handedOverTo).toList();
+      handedOver =
+          IntStream.range(1, stretches().size()).boxed().flatMap(this::handedOverTo).toList();
     }
     return handedOver;
   }
@@ -174,7 +177,9 @@ final class VersionModels {
                         one ->
                             one.model.followingFrom(Time.FOR_EVER).contains(row)
                                 && one.model.isFinalThrough(row, one.after)
-                                && !old.model.outputsWithGap(one.model, old.through).contains(row.relation())))
+                                && !old.model
+                                    .outputsWithGap(one.model, old.through)
+                                    .contains(row.relation())))
         .map(row -> new HandedOver(row, old.model));
   }
 

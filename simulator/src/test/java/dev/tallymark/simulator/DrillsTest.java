@@ -32,7 +32,8 @@ class DrillsTest {
   }
 
   @Test
-  void andWhenTheCatalogLosesChangesASiteGoesBackOrATallyNodeIsSilent() throws InterruptedException {
+  void andWhenTheCatalogLosesChangesASiteGoesBackOrATallyNodeIsSilent()
+      throws InterruptedException {
     Campaign campaign =
         Campaign.run(Drills.FIRST_LATER_SEED, LATER_SEEDS, OptionalInt.empty(), THREADS, _ -> {});
     assertThat(

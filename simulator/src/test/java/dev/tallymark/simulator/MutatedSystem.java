@@ -60,7 +60,8 @@ final class MutatedSystem extends ClassLoader {
                 checks.stream()
                     .map(
                         check ->
-                            Stream.of(Mutant.SEEDS, Mutant.DRILLS, Mutant.LATER_DRILLS).anyMatch(check::startsWith)
+                            Stream.of(Mutant.SEEDS, Mutant.DRILLS, Mutant.LATER_DRILLS)
+                                    .anyMatch(check::startsWith)
                                 ? "simulator"
                                 : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)

@@ -1,6 +1,4 @@
 package dev.tallymark.tally;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +28,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,9 @@ final class RestartRecovery {
         IntStream.range(0, known.closes().streams()).mapToObj(known.closes()::through).toList();
     List<Long> closes =
         IntStream.range(0, others.size())
-            .mapToObj(stream -> Math.min(others.get(stream), ended.contains(stream) ? Time.FOR_EVER : joinedAt))
+            .mapToObj(
+                stream ->
+                    Math.min(others.get(stream), ended.contains(stream) ? Time.FOR_EVER : joinedAt))
             .toList();
     if (!closes.equals(others)) {
       ends.putIfAbsent(site.depot(), new LogEnd(0, 0, closes, Time.NEVER, Time.NEVER));
