@@ -12,3 +12,6 @@
 
 **Attempts to break it.** `ask` still exited with 0 when expired facts had narrowed a question that had a `--start` or `--since`. `programs compare` never said so, though its two questions may be narrowed differently, which shows as differences. Both now say so and exit with 5 (`PartialResultsIT`).
 By reading only: a leap of progress does not stop a sink that keeps up: answers expire by the progress of 10 s before. A sink that is further behind than that stops even if it has missed nothing, since no node can tell.
+
+After a write-off, `export` said nothing if no row bore the label, though rows were lost with the site. `programs compare`, `why` and the console's explanation dropped the label too, and `ask` and `tail` exited with 0.
+All now name the site, and all commands but `why` exit with 5 (`PartialResultsIT`). That has a cost: once a site is written off they do so for good, since every later `progress` bears the label.

@@ -21,3 +21,6 @@ The row of a `why` is charged as a guess, and rules that take a blinded value ap
 The constants of a program that was added before the cap are charged when the cap is set, and one that has more than its author has guesses left is suspended (`LateCapTest`).
 
 Eighteen more shapes of rule, each as a program and as a question, got 403 or 422 under a cap. They went through negations, late streams, tables, disjunctions, aggregates and open columns.
+
+A question with a `through` in the future went on taking values apart for up to 30 minutes after a cap was set, and an analyst could always keep some open. A question is now held to the caps before each batch of its answers, and ends with 403 (`AbuseIT`).
+Twenty-six more shapes, each at a private and at a blinded column, were refused, but for one match with a stored value. The order of the answers of five programs did not follow that of their blinded values.

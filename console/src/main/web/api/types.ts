@@ -81,6 +81,7 @@ export type Explanation = {
   tree: Reason[];
   more?: boolean;
   unreachable?: string[];
+  written_off?: string[];
   start?: number;
   since?: number;
 };

@@ -97,7 +97,7 @@ export function Explain(props: {
 }
 
 function Verdict({ explanation }: { explanation: Explanation }) {
-  const { verdict, awaits, tree, more, unreachable, start, since } = explanation;
+  const { verdict, awaits, tree, more, unreachable, written_off: lost, start, since } = explanation;
   const [tone, words] = VERDICTS[verdict];
   return (
     <>
@@ -108,6 +108,7 @@ function Verdict({ explanation }: { explanation: Explanation }) {
       {unreachable && (
         <Notice tone="warn">The facts of {listed(unreachable, 8)} could not be read.</Notice>
       )}
+      {lost && <Notice tone="warn">This leaves out what was lost at {listed(lost, 8)}.</Notice>}
       {(start ?? since) !== undefined && (
         <Notice tone="info">This is about the time from {time(start ?? since ?? null)}.</Notice>
       )}

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Reads {@code REL.facts}: a tuple on each line, with tabs between the values, as Soufflé does. */
 public final class FactFiles {
@@ -20,6 +22,8 @@ public final class FactFiles {
     }
   }
 
+  private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
   private FactFiles() {}
 
   /**
@@ -27,15 +31,46 @@ public final class FactFiles {
    */
   public static Map<String, List<byte[]>> statics(Path directory, Schema schema)
       throws IOException {
+    return statics(directory, schema, UnaryOperator.identity());
+  }
+
+  /**
+   * The same for a fleet's own copies, which are made with no byte order mark. One that an earlier
+   * build left there stays in the first value, since all nodes must go on with the same rows.
+   */
+  public static Map<String, List<byte[]>> foundingStatics(Path directory, Schema schema)
+      throws IOException {
+    return statics(directory, schema, FactReader::keepingByteOrderMark);
+  }
+
+  private static Map<String, List<byte[]>> statics(
+      Path directory, Schema schema, UnaryOperator<FactReader> how) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new Malformed(directory + ": no such directory");
     }
     var statics = new LinkedHashMap<String, List<byte[]>>();
     for (Relation relation : schema.statics()) {
       Path file = path(directory, relation);
-      statics.put(relation.name(), Files.exists(file) ? read(file, relation, schema) : List.of());
+      statics.put(
+          relation.name(),
+          Files.exists(file)
+              ? readAll(
+                  how.apply(new FactReader(file, relation, schema.layout(relation), "\t")), false)
+              : List.of());
     }
     return statics;
+  }
+
+  /** Spreadsheets and some editors begin a file with a byte order mark, which is no data. */
+  public static byte[] withoutByteOrderMark(byte[] text) {
+    return Arrays.copyOfRange(text, markLength(text, text.length), text.length);
+  }
+
+  /** How many of the first {@code length} bytes are a byte order mark. */
+  public static int markLength(byte[] text, int length) {
+    return Arrays.equals(text, 0, Math.min(length, MARK.length), MARK, 0, MARK.length)
+        ? MARK.length
+        : 0;
   }
 
   public static Path path(Path directory, Relation relation) {

@@ -34,6 +34,24 @@ class FactFilesTest {
   }
 
   @Test
+  void aByteOrderMarkAtTheStartIsNoPartOfTheFirstValue(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("f"), "\uFEFFa\r\n\uFEFFb\n");
+    assertThat(FactFiles.read(file, NAMES).stream().map(Values::decode))
+        .containsExactly(List.of("a"), List.of("\uFEFFb"));
+    assertThat(FactFiles.read(Files.writeString(file, "\uFEFF"), NAMES)).isEmpty();
+  }
+
+  @Test
+  void aFleetThatWasFoundedWithAByteOrderMarkKeepsItsRows(@TempDir Path directory)
+      throws IOException {
+    Files.writeString(directory.resolve("names.facts"), "\uFEFFa\n");
+    var schema = Language.schema(new Source("schema", ".static names(name: symbol)")).orElseThrow();
+    assertThat(FactFiles.foundingStatics(directory, schema).values().iterator().next())
+        .map(Values::decode)
+        .containsExactly(List.of("\uFEFFa"));
+  }
+
+  @Test
   void anyUnicodeTextIsReadAsItIs(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("f"), "é日😀\n\0\n");
     assertThat(FactFiles.read(file, NAMES).stream().map(Values::decode))

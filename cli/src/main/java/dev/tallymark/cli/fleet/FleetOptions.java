@@ -12,6 +12,7 @@ import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.FoundingDigests;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
@@ -138,10 +139,11 @@ final class FleetOptions {
           System.err.println(
               "warning: there is no " + file + ", so `" + relation.name() + "` is empty");
         }
-        FleetDir.write(FactFiles.path(dir.statics(), relation), contentOf(file));
+        FleetDir.write(FactFiles.path(dir.statics(), relation), tableIn(file));
       }
     }
     FleetDir.write(dir.schemaFile(), contentOf(schema));
+    FoundingDigests.record(dir);
     quotas.write(dir);
     oidc.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
@@ -192,7 +194,7 @@ final class FleetOptions {
         agree(
             dir,
             "--static",
-            Arrays.equals(contentOf(kept), contentOf(statics.resolve(kept.getFileName()))));
+            Arrays.equals(tableIn(kept), tableIn(statics.resolve(kept.getFileName()))));
       }
     }
     // No answer depends on them, so these alone may change.
@@ -205,6 +207,10 @@ final class FleetOptions {
           "The fleet in %s was founded with another %s. Leave that option out to start it, or use a new --dir."
               .formatted(dir.root(), option));
     }
+  }
+
+  private static byte[] tableIn(Path file) throws IOException {
+    return FactFiles.withoutByteOrderMark(contentOf(file));
   }
 
   private static byte[] contentOf(Path file) throws IOException {

@@ -5,6 +5,7 @@ import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.FoundingDigests;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,6 +155,7 @@ public final class UpCommand extends FleetCommand {
       FleetConfig config = dir.config();
       options.requireAgreement(dir, config);
       FleetOptions.agree(dir, "--proxy", !proxy || config.proxy().isPresent());
+      FoundingDigests.recordIfAbsent(dir);
       return config;
     }
     if (host != null) {

@@ -42,6 +42,16 @@ final class AnswerPrinter {
     }
   }
 
+  /** What to say of answers that are complete only without these sites. */
+  static String withoutSites(List<String> writtenOff) {
+    return "This leaves out what was lost at " + String.join(", ", writtenOff) + " (WRITTEN OFF).";
+  }
+
+  /** The sites that a reply names as written off. */
+  static List<String> writtenOff(JsonNode reply) {
+    return reply.path("written_off").valueStream().map(JsonNode::asString).toList();
+  }
+
   /** Only the one relation, if it is named. */
   static JsonNode chosen(JsonNode outputs, @Nullable String relation) {
     if (relation == null) {

@@ -76,7 +76,7 @@ public final class AskCommand extends RemoteCommand {
       note(
           "Facts have expired, so these are not all the answers that were asked for. --start and --since choose what is left.");
     }
-    return listener.narrowed ? Exit.IN_PART : Exit.DONE;
+    return listener.narrowed || listener.lacksSites ? Exit.IN_PART : Exit.DONE;
   }
 
   /** Whether a question's first line covers less than was asked for, because facts have expired. */
@@ -96,6 +96,7 @@ public final class AskCommand extends RemoteCommand {
     private String covered = "";
     private long answers;
     private boolean narrowed;
+    private boolean lacksSites;
     private int reports;
 
     @Override
@@ -123,6 +124,7 @@ public final class AskCommand extends RemoteCommand {
 
     @Override
     public void writtenOff(List<String> depots) {
+      lacksSites = true;
       covered += ", without what was lost at " + String.join(", ", depots) + " (WRITTEN OFF)";
     }
 

@@ -67,6 +67,12 @@ final class CompareCommand extends RemoteCommand {
       note(
           "Facts have expired, so not all was compared, and a difference may be due to that alone. Give a later --start.");
     }
+    var lost = new TreeSet<>(before.lost);
+    lost.addAll(now.lost);
+    if (!lost.isEmpty()) {
+      reply.set("written_off", Json.tree(lost));
+      note(AnswerPrinter.withoutSites(List.copyOf(lost)));
+    }
     show(
         reply,
         () -> {
@@ -77,13 +83,19 @@ final class CompareCommand extends RemoteCommand {
                   .formatted(
                       Times.show(before.through.getAsLong()), added.size(), removed.size(), same));
         });
-    return narrowed ? Exit.IN_PART : Exit.DONE;
+    return narrowed || !lost.isEmpty() ? Exit.IN_PART : Exit.DONE;
   }
 
   private static final class Collected implements Question.Listener {
     final SortedSet<String> rows = new TreeSet<>();
     OptionalLong through = OptionalLong.empty();
     JsonNode covered = Json.object();
+    List<String> lost = List.of();
+
+    @Override
+    public void writtenOff(List<String> depots) {
+      lost = depots;
+    }
 
     @Override
     public void started(JsonNode question) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,6 +51,7 @@ public final class ExportCommand extends RemoteCommand {
     // If a node is lost, the next one may give some answers again.
     var seen = new HashSet<UUID>();
     var gaps = new LinkedHashSet<String>();
+    var lost = new TreeSet<String>();
     JsonNode origin = page.json().path("origin");
     while (true) {
       if (!page.json().path("origin").equals(origin)) {
@@ -64,12 +66,18 @@ public final class ExportCommand extends RemoteCommand {
           .path("suspended")
           .stringValueOpt()
           .ifPresent(why -> gaps.add(name + " is suspended, so later answers are missing: " + why));
+      // No row bears the label of one that was lost with its site.
+      lost.addAll(AnswerPrinter.writtenOff(page.json()));
       for (Event.Answer answer : page.answers()) {
+        lost.addAll(answer.writtenOff());
         if (seen.add(answer.digest(""))) {
           printer.print(answer);
         }
       }
       if (!page.more() || out().checkError()) {
+        if (!lost.isEmpty()) {
+          gaps.add(AnswerPrinter.withoutSites(List.copyOf(lost)));
+        }
         gaps.forEach(this::note);
         return gaps.isEmpty() ? Exit.DONE : Exit.IN_PART;
       }

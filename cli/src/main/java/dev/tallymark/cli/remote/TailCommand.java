@@ -55,7 +55,7 @@ public final class TailCommand extends RemoteCommand {
   private final Set<String> timeColumns = new HashSet<>();
   private volatile long printed;
   private volatile boolean expired;
-  private List<String> writtenOff = List.of();
+  private volatile List<String> writtenOff = List.of();
   private volatile long lastHeard = System.nanoTime();
   private String lastNote = "";
   private long undefinedNoted;
@@ -92,7 +92,7 @@ public final class TailCommand extends RemoteCommand {
     }
     noteUndefinedAtTheEnd(tally);
     // With --limit, no more was asked for than was printed.
-    return expired && printed < limit ? Exit.IN_PART : Exit.DONE;
+    return (expired || !writtenOff.isEmpty()) && printed < limit ? Exit.IN_PART : Exit.DONE;
   }
 
   private void noteUndefinedAtTheEnd(Calls tally) throws InterruptedException {

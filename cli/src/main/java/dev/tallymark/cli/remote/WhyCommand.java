@@ -87,6 +87,9 @@ public final class WhyCommand extends RemoteCommand {
     if (reply.has("more")) {
       say("... and others. Give more columns to see them.");
     }
+    if (reply.has("written_off")) {
+      note(AnswerPrinter.withoutSites(AnswerPrinter.writtenOff(reply)));
+    }
     if (reply.has("unreachable")) {
       note(
           "The facts of "

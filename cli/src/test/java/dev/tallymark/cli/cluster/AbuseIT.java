@@ -7,6 +7,8 @@ import dev.tallymark.cli.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +120,19 @@ class AbuseIT {
         "its suspension", () -> bob.get("/v1/programs/early").is(200).json().has("suspended"));
     // Its rules must not run as a probe either.
     bob.insist("POST", "/v1/programs/early/why", why("N")).is(403);
+  }
+
+  @Test
+  void aCapAlsoEndsAQuestionThatWasWaitingBeforeIt() throws Exception {
+    Node dan = admin.as(token("dan", "\"analyst\""));
+    String source =
+        HEAD + "o(t, \"7\") :- scan{parcel: p, at: t, signer: \"x\"}, substr(p, 0, 1) = \"7\".";
+    var question = new FutureTask<>(() -> dan.insist("POST", "/v1/ask?through=" + (1L << 53), source));
+    Thread.ofVirtual().start(question);
+    Shell.eventually("its guess", () -> admin.get("/v1/blinding").text().contains("dan"));
+
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"dan\", \"values\": 0}").is(200);
+    assertThat(question.get(60, TimeUnit.SECONDS).text()).contains("A cap bounds");
   }
 
   @Test

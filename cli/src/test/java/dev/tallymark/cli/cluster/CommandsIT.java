@@ -59,6 +59,21 @@ class CommandsIT {
   }
 
   @Test
+  void aTableIsFoundedWithoutItsByteOrderMarkAndMayNotBeEditedAfterwards() throws Exception {
+    Path dir = temp.resolve("fleet");
+    Path statics = Cluster.statics(temp);
+    Files.writeString(statics.resolve("region.facts"), "\uFEFFd000\tnorth\n");
+    succeed(
+        tallymark(
+            "up", "--dir", dir, "--schema", Cluster.SCHEMA, "--static", statics, "--depots", 1, "--no-start"));
+    Path kept = dir.resolve("config/static/region.facts");
+    assertThat(kept).hasContent("d000\tnorth");
+
+    Files.writeString(kept, "d000\tsouth\n");
+    assertThat(tallymark("node", "--dir", dir, "t0").output()).contains("other rows");
+  }
+
+  @Test
   void aBadSchemaOrStaticFileIsNamedAndFoundsNothing() throws Exception {
     Path dir = temp.resolve("fleet");
     Path statics = Cluster.statics(temp);

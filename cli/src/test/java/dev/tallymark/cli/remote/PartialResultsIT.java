@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,6 +57,34 @@ class PartialResultsIT {
         .exits(5);
     InProcess.run("programs", "compare", "p", file, "--start", 5, "--url", node, "--token", "t")
         .exits(0);
+  }
+
+  /** No row has a label here: those that are missing were lost with their site. */
+  @Test
+  void everyCommandThatReadsAnswersNamesAWriteOff() throws Exception {
+    String lost = "'written_off': ['d1']";
+    URI node =
+        nodes.start(
+            request ->
+                request.target().endsWith("/answers")
+                    ? Reply.stream(event("progress", "2", "{'through': 7, " + lost + "}"))
+                    : Reply.ok(
+                        request.target().startsWith("/v1/ask")
+                            ? "{'question': {'through': 7, 'outputs': {}}}\n{'done': true, "
+                                + lost
+                                + "}\n"
+                            : PAGE.formatted(lost + ", 'source': '', 'verdict': 'no candidate',")));
+    Path file = json("question.dl", "");
+    for (String words :
+        List.of("export p", "tail p --through 7", "ask FILE", "programs compare p FILE", "why p")) {
+      Object[] command =
+          Stream.of((words + " --token t --url " + node).split(" "))
+              .map(word -> word.equals("FILE") ? file.toString() : word)
+              .toArray();
+      assertThat(InProcess.run(command).exits(words.startsWith("why") ? 0 : 5))
+          .as(words)
+          .contains("d1 (WRITTEN OFF)");
+    }
   }
 
   @Test

@@ -75,6 +75,12 @@ public final class FactReader implements Closeable {
     return new Lines(file);
   }
 
+  /** Takes a byte order mark for a part of the first value. */
+  public FactReader keepingByteOrderMark() {
+    lines.keepByteOrderMark();
+    return this;
+  }
+
   public void skipLine() throws IOException {
     lines.next();
   }

@@ -31,6 +31,7 @@ final class Lines implements Closeable {
   private int end;
   private int following;
   private long number;
+  private boolean keepsMark;
 
   /** {@code name} stands for a file in messages. */
   Lines(Path name, byte[] text) {
@@ -52,6 +53,10 @@ final class Lines implements Closeable {
     }
   }
 
+  void keepByteOrderMark() {
+    keepsMark = true;
+  }
+
   boolean next() throws IOException {
     start = following;
     end = find((byte) '\n', start, filled);
@@ -68,7 +73,10 @@ final class Lines implements Closeable {
     }
     following = Math.min(end + 1, filled);
     end -= end > start && buffer[end - 1] == '\r' ? 1 : 0;
-    number++;
+    if (number++ == 0 && !keepsMark) {
+      start += FactFiles.markLength(buffer, end);
+      return start < following;
+    }
     return true;
   }
 

@@ -32,6 +32,10 @@ public record FleetDir(Path root) {
     return root.resolve("config/schema.dl");
   }
 
+  public Path foundingDigestsFile() {
+    return root.resolve("config/founding-digests.json");
+  }
+
   public Path quotasFile() {
     return root.resolve("config/quotas.json");
   }

@@ -20,9 +20,11 @@ public final class Inputs {
 
   public static Genesis genesis(FleetDir dir, FleetConfig config) throws IOException {
     Schema schema = schema(dir.schemaFile());
+    Map<String, List<byte[]>> statics = foundingStatics(schema, dir);
+    FoundingDigests.require(dir, schema, statics);
     return new Genesis(
         schema,
-        statics(schema, dir.statics()),
+        statics,
         config.closeAllowanceMillis(),
         config.founding(),
         dir.quotas());
@@ -64,6 +66,17 @@ public final class Inputs {
           file + " declares no `.stream`, so the depots would have nothing to hold.");
     }
     return schema;
+  }
+
+  static Map<String, List<byte[]>> foundingStatics(Schema schema, FleetDir dir)
+      throws IOException {
+    try {
+      return schema.statics().isEmpty()
+          ? Map.of()
+          : FactFiles.foundingStatics(dir.statics(), schema);
+    } catch (FactFiles.Malformed e) {
+      throw new BadConfig(String.valueOf(e.getMessage()));
+    }
   }
 
   /** A relation with no file is empty. */

@@ -190,7 +190,13 @@ final class QuestionThreads {
     @Override
     public void charge(Guesses guesses) {
       this.<Boolean>onLoop(
-          done -> GuessGate.pass(session, QuestionName.ASK, guesses, () -> done.accept(true)));
+          done -> {
+            try {
+              GuessGate.pass(session, QuestionName.ASK, guesses, () -> done.accept(true));
+            } catch (Problem refused) {
+              failed.accept(refused);
+            }
+          });
     }
 
     /** The answers so far are no longer kept. */

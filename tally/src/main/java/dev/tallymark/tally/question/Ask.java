@@ -75,6 +75,10 @@ public final class Ask {
 
   private final Set<Identity> given = new HashSet<>();
   private final SortedMap<String, Integer> guesses;
+
+  /** What a cap would charge or refuse. One may be set while the question waits for later facts. */
+  private final Guesses underACap;
+
   private final StartPoint covered;
   private final List<Relation> outputs;
 
@@ -101,8 +105,10 @@ public final class Ask {
     guesses =
         caller.compute(
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
-    caller.charge(
-        caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of())));
+    Guesses all =
+        caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of()));
+    caller.charge(all);
+    underACap = new Guesses(List.of(), all.atBlinded(), all.takesApart());
     through = end.orElseGet(() -> closedThrough(streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
@@ -163,6 +169,9 @@ public final class Ask {
   /** Waits about a second at most. Once it is complete, it has left the catalog. */
   public Question.Batch next() {
     Question.Batch batch = run.next();
+    if (!underACap.equals(Guesses.NONE)) {
+      caller.charge(underACap);
+    }
     List<Tally.Answer> answers =
         batch.answers().stream().filter(it -> period.includes(it.stamp()) && isNew(it)).toList();
     if (batch.state() instanceof Question.Running) {

@@ -1,0 +1,12 @@
+# An edited or missing founding file gave false answers
+
+**How it showed.** `config/static/region.facts` was edited on a running fleet, and one tally node and one site were restarted. Every tally node then had a final answer from the edited row, below a `progress` that it had given, and every health was 200.
+A file that is missing from one host's copy of `config/` counts as an empty table, and `config/schema.dl` was believed in the same way.
+
+**Cause.** Each node reads the founding schema and tables from its own host at every start, and nothing compared them with anything.
+
+**Fix.** Founding writes `config/founding-digests.json`. A node whose schema or table differs from it exits with 1, names the file, and says which command makes the change. The digests are of the declarations and of the set of rows, so comments, line ends and the order of rows do not count.
+
+**Tests.** `FoundingDigestsTest` and `CommandsIT`.
+
+**Cost.** One more file in `config/`. A fleet of an earlier build gets it at the next `up` on each host, from the files as they are there, so an edit that was made before that is not found.
