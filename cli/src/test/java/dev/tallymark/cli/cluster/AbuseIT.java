@@ -139,7 +139,8 @@ class AbuseIT {
     Node dan = admin.as(token("dan", "\"analyst\""));
     String source =
         HEAD + "o(t, \"7\") :- scan{parcel: p, at: t, signer: \"x\"}, substr(p, 0, 1) = \"7\".";
-    var question = new FutureTask<>(() -> dan.insist("POST", "/v1/ask?through=" + (1L << 53), source));
+    var question =
+        new FutureTask<>(() -> dan.insist("POST", "/v1/ask?through=" + (1L << 53), source));
     Thread.ofVirtual().start(question);
     Shell.eventually("its guess", () -> admin.get("/v1/blinding").text().contains("dan"));
 

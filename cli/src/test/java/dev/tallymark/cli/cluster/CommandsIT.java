@@ -65,7 +65,16 @@ class CommandsIT {
     Files.writeString(statics.resolve("region.facts"), "\uFEFFd000\tnorth\n");
     succeed(
         tallymark(
-            "up", "--dir", dir, "--schema", Cluster.SCHEMA, "--static", statics, "--depots", 1, "--no-start"));
+            "up",
+            "--dir",
+            dir,
+            "--schema",
+            Cluster.SCHEMA,
+            "--static",
+            statics,
+            "--depots",
+            1,
+            "--no-start"));
     Path kept = dir.resolve("config/static/region.facts");
     assertThat(kept).hasContent("d000\tnorth");
 

@@ -78,7 +78,8 @@ public record FoundingDigests(String schema, Map<String, String> tables) {
     var text = new StringBuilder(relation.name());
     for (int i = 0; i < relation.columns().size(); i++) {
       Column column = relation.columns().get(i);
-      text.append("\n%s %s %s".formatted(column.name(), column.type().name(), column.role().name()));
+      text.append(
+          "\n%s %s %s".formatted(column.name(), column.type().name(), column.role().name()));
       schema.layout(relation).defaultOf(i).ifPresent(value -> text.append(" = ").append(value));
     }
     return text.toString();

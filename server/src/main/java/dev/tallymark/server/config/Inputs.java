@@ -23,11 +23,7 @@ public final class Inputs {
     Map<String, List<byte[]>> statics = foundingStatics(schema, dir);
     FoundingDigests.require(dir, schema, statics);
     return new Genesis(
-        schema,
-        statics,
-        config.closeAllowanceMillis(),
-        config.founding(),
-        dir.quotas());
+        schema, statics, config.closeAllowanceMillis(), config.founding(), dir.quotas());
   }
 
   /** As one node has it: a depot may be left to be closed by its clients, whatever the clock. */
@@ -68,8 +64,7 @@ public final class Inputs {
     return schema;
   }
 
-  static Map<String, List<byte[]>> foundingStatics(Schema schema, FleetDir dir)
-      throws IOException {
+  static Map<String, List<byte[]>> foundingStatics(Schema schema, FleetDir dir) throws IOException {
     try {
       return schema.statics().isEmpty()
           ? Map.of()

@@ -60,7 +60,11 @@ class FoundingDigestsTest {
   /** If this changed, no node would start after an upgrade. */
   @Test
   void theDigestsAreTheSameInEveryBuild() {
-    assertThat(dir().foundingDigestsFile()).content().contains("9dfa6004beeefe1ebd5389c46e68613cd4b4fafe0ee9a42b2f7cf693e2ea9fc9", "58738195b6e9451ae0aafdcaffccc2aea2f9f11ff3ed6da952f6c859639b3ef4");
+    assertThat(dir().foundingDigestsFile())
+        .content()
+        .contains(
+            "9dfa6004beeefe1ebd5389c46e68613cd4b4fafe0ee9a42b2f7cf693e2ea9fc9",
+            "58738195b6e9451ae0aafdcaffccc2aea2f9f11ff3ed6da952f6c859639b3ef4");
   }
 
   private void start() throws IOException {
