@@ -250,6 +250,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
 - [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
+- [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
+- [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
 - [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
 - [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)
 - [X1: an empty program froze the catalog](x1-an-empty-program-froze-the-catalog.md)
@@ -264,6 +266,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
+- [A replacement waited for closes that a newcomer had never made](a-replacement-waited-for-a-newcomers-closes.md)
 - [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md)
 - [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
