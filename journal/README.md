@@ -202,7 +202,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Waits that were too short](waits-that-were-too-short.md)
 - [Blinding shortened a wait](blinding-shortened-a-wait.md)
 - [A guard halted old depots](a-guard-halted-old-depots.md)
-- [B7: two waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [B7: waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [A start lost rows that wait for nobody](a-start-lost-rows-that-wait-for-nobody.md)
+- [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
+- [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
@@ -249,6 +252,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
 - [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
+- [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
+- [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
 - [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
 - [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)
 - [X1: an empty program froze the catalog](x1-an-empty-program-froze-the-catalog.md)
@@ -263,6 +268,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
+- [A replacement waited for closes that a newcomer had never made](a-replacement-waited-for-a-newcomers-closes.md)
 - [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md)
 - [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
