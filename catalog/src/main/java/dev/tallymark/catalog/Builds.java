@@ -33,18 +33,21 @@ final class Builds {
     this.copy = copy;
   }
 
-  /** Says whether the node should be asked again, since this may have been a receipt for an earlier life of this node. */
-boolean heard(String from, Message.Have have) {
-if (have.showsBuild()) {
-current.add(from);
-olderHeardAt.remove(from);
-return false;
-}
-if (have.version() == 0) {
-current.remove(from); // only with an empty disk can a node go back to an older build
-}
-return !current.contains(from) && olderHeardAt.put(from, clock.steadyMillis()) == null;
-}
+  /**
+   * Says whether the node should be asked again, since this may have been a receipt for an earlier
+   * life of this node.
+   */
+  boolean heard(String from, Message.Have have) {
+    if (have.showsBuild()) {
+      current.add(from);
+      olderHeardAt.remove(from);
+      return false;
+    }
+    if (have.version() == 0) {
+      current.remove(from); // only with an empty disk can a node go back to an older build
+    }
+    return !current.contains(from) && olderHeardAt.put(from, clock.steadyMillis()) == null;
+  }
 
   /** Those that take part in the fleet, and were heard lately. */
   List<String> olderNodes() {

@@ -27,10 +27,10 @@ public final class Catalogs {
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
   public static Catalog member(Host machine, Genesis genesis) {
-var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
-var builds = new Builds(machine.clock(), copy);
-Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
-var follower = new Follower(host, copy, builds);
+    var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
+    var builds = new Builds(machine.clock(), copy);
+    Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
+    var follower = new Follower(host, copy, builds);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy);
@@ -47,9 +47,9 @@ var follower = new Follower(host, copy, builds);
               switch (message) {
                 case Message.Have have -> {
                   if (builds.heard(from, have)) {
-host.network().send(from, Topic.CATALOG, new Message.Notice().encode());
-}
-follower.heard(from, have);
+                    host.network().send(from, Topic.CATALOG, new Message.Notice().encode());
+                  }
+                  follower.heard(from, have);
                   herald.heard(from, have.version());
                   if (herald.audience().contains(from)) {
                     forks.heard(from, have);
@@ -90,16 +90,18 @@ follower.heard(from, have);
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var builds = new Builds(host.clock(), copy);
-var follower = new Follower(host, copy, builds);
-var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy);
+    var follower = new Follower(host, copy, builds);
+    var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy);
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
               Message message = Message.decode(body);
-              if (message instanceof Message.Have have) { var _ = builds.heard(from, have); }
-follower.receiveFromTally(from, message);
-loan.receive(from, message);
+              if (message instanceof Message.Have have) {
+                var _ = builds.heard(from, have);
+              }
+              follower.receiveFromTally(from, message);
+              loan.receive(from, message);
             });
     return follower;
   }

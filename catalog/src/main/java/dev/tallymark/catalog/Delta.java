@@ -1,7 +1,4 @@
 package dev.tallymark.catalog;
-import dev.tallymark.node.fleet.SitePause;
-import dev.tallymark.node.fleet.Site;
-import dev.tallymark.node.fleet.Novelty;
 
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
@@ -10,11 +7,14 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
+import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -79,25 +79,29 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   }
 
   /** Whether the node must not have this news while it runs an older build. */
-boolean hasNoveltyFor(String node) {
-return items.entrySet().stream()
-.filter(item -> item.getValue().length > 0)
-.anyMatch(item -> isNovelty(item.getKey().charAt(0), new In(item.getValue()), node));
-}
+  boolean hasNoveltyFor(String node) {
+    return items.entrySet().stream()
+        .filter(item -> item.getValue().length > 0)
+        .anyMatch(item -> isNovelty(item.getKey().charAt(0), new In(item.getValue()), node));
+  }
 
-private static boolean isNovelty(char kind, In item, String node) {
-return switch (kind) {
-case PROGRAM -> Novelty.isIn(Deployment.read(item));
-case TABLE -> Novelty.isIn(StaticTable.read(item));
-case SITE -> {
-Site site = Forms.readSite(item);
-yield site.nodes().contains(node) && site.status().pauseStage().filter(stage -> stage != SitePause.Stage.OVER).isPresent();
-}
-default -> false;
-};
-}
+  private static boolean isNovelty(char kind, In item, String node) {
+    return switch (kind) {
+      case PROGRAM -> Novelty.isIn(Deployment.read(item));
+      case TABLE -> Novelty.isIn(StaticTable.read(item));
+      case SITE -> {
+        Site site = Forms.readSite(item);
+        yield site.nodes().contains(node)
+            && site.status()
+                .pauseStage()
+                .filter(stage -> stage != SitePause.Stage.OVER)
+                .isPresent();
+      }
+      default -> false;
+    };
+  }
 
-static String programItem(String name) {
+  static String programItem(String name) {
     return PROGRAM + name;
   }
 

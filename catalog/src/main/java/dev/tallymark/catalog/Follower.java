@@ -32,7 +32,7 @@ final class Follower implements Catalog {
 
   private final Host host;
   private final Copy copy;
-private final Builds builds;
+  private final Builds builds;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -47,7 +47,7 @@ private final Builds builds;
   private boolean syncDue;
 
   Follower(Host host, Copy copy, Builds builds) {
-this.builds = builds;
+    this.builds = builds;
     this.host = host;
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
@@ -80,11 +80,11 @@ this.builds = builds;
       return;
     }
     // Here, and not only at the leader, since that may be the older node.
-if (builds.holdsUp(change)) {
-host.clock().after(RESEND_MILLIS, () -> done.accept(Outcome.UNKNOWN));
-return;
-}
-long versionAtCall = copy.version();
+    if (builds.holdsUp(change)) {
+      host.clock().after(RESEND_MILLIS, () -> done.accept(Outcome.UNKNOWN));
+      return;
+    }
+    long versionAtCall = copy.version();
     long calledAt = host.clock().steadyMillis();
     Runnable submit =
         () -> {
@@ -119,10 +119,12 @@ long versionAtCall = copy.version();
   }
 
   @Override
-public List<String> olderNodes() { return builds.olderNodes(); }
+  public List<String> olderNodes() {
+    return builds.olderNodes();
+  }
 
-@Override
-public Optional<String> trouble() {
+  @Override
+  public Optional<String> trouble() {
     return copy.trouble();
   }
 
@@ -150,7 +152,7 @@ public Optional<String> trouble() {
       case Message.Notice _ -> sayVersion(from);
       case Message.News(Delta delta) -> {
         copy.learn(delta);
-say(from, copy.have().asReceipt());
+        say(from, copy.have().asReceipt());
       }
       case Message.Pull(long version) -> send(from, new Message.News(copy.since(version)));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
@@ -235,9 +237,11 @@ say(from, copy.have().asReceipt());
     }
   }
 
-  private void sayVersion(String to) { say(to, copy.have()); }
+  private void sayVersion(String to) {
+    say(to, copy.have());
+  }
 
-private void say(String to, Message.Have have) {
+  private void say(String to, Message.Have have) {
     if (!copy.fleet().membership().removed().contains(to)) {
       send(to, have);
     }

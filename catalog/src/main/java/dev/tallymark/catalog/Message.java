@@ -17,14 +17,22 @@ sealed interface Message {
    * @param history the reign of the last gap in its copy's versions, or 0
    * @param refusedIds the runs for whose sake it has refused news
    * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
- * @param showsBuild whether it shows that its sender is not of an older build. The receipt for news does not, to keep it short.
- */
-record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean showsBuild) implements Message {
-Have(long version, long history, List<Long> refusedIds, long addedIn) { this(version, history, refusedIds, addedIn, true); }
+   * @param showsBuild whether it shows that its sender is not of an older build. The receipt for
+   *     news does not, to keep it short.
+   */
+  record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean showsBuild)
+      implements Message {
+    Have(long version, long history, List<Long> refusedIds, long addedIn) {
+      this(version, history, refusedIds, addedIn, true);
+    }
 
-    Have(long version) { this(version, 0, List.of(), 0, false); }
+    Have(long version) {
+      this(version, 0, List.of(), 0, false);
+    }
 
-Have asReceipt() { return new Have(version, history, refusedIds, addedIn, false); }
+    Have asReceipt() {
+      return new Have(version, history, refusedIds, addedIn, false);
+    }
   }
 
   record News(Delta delta) implements Message {}
@@ -44,11 +52,14 @@ Have asReceipt() { return new Have(version, history, refusedIds, addedIn, false)
     switch (this) {
       case Notice _ -> out.octet(0);
       case Have(long version, long history, var refusedIds, long addedIn, boolean showsBuild) -> {
-out.octet(1).natural(version);
-if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || showsBuild) {
-out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn).flag(showsBuild);
-}
-}
+        out.octet(1).natural(version);
+        if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || showsBuild) {
+          out.fixed(history)
+              .list(refusedIds, (id, o) -> o.natural(id))
+              .fixed(addedIn)
+              .flag(showsBuild);
+        }
+      }
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version) -> out.octet(3).natural(version);
       case Request(String origin, long id, long version, var proposal) -> {
@@ -68,7 +79,9 @@ out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn).fla
       case 1 -> {
         long version = in.natural();
         yield in.hasMore()
-            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag()) : new Have(version);
+            ? new Have(
+                version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag())
+            : new Have(version);
       }
       case 2 -> new News(Delta.read(in));
       case 3 -> new Pull(in.natural());

@@ -1,7 +1,7 @@
 package dev.tallymark.catalog;
-import dev.tallymark.node.fleet.Novelty;
 
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Optional;

@@ -42,9 +42,9 @@ final class SiteLoan {
   private void ask() {
     if (copy.version() == 0) {
       for (String node : others(copy.fleet())) {
-send(node, copy.have()); // it says which build this is
-send(node, new Message.Pull(0));
-}
+        send(node, copy.have()); // it says which build this is
+        send(node, new Message.Pull(0));
+      }
       askLater();
     }
   }

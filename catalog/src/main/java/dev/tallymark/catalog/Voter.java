@@ -51,7 +51,7 @@ final class Voter implements Transport {
   private final Copy copy;
   private final Survey survey;
   private final Catalog catalog;
-private final Builds builds;
+  private final Builds builds;
   private final Turns turns;
   private final Store store;
   private final RaftForms forms;
@@ -67,7 +67,7 @@ private final Builds builds;
   private Fleet committed;
 
   Voter(Host host, Copy copy, Survey survey, Catalog catalog, Builds builds) {
-this.builds = builds;
+    this.builds = builds;
     this.survey = survey;
     this.catalog = catalog;
     this.host = host;
@@ -130,7 +130,8 @@ this.builds = builds;
         rejoin.allKnowCurrentRules()
             ? request.proposal()
             : request.proposal().flatMap(Proposal::byOldRules);
-    if (request.proposal().isPresent() && (proposal.isEmpty() || builds.holdsUp(proposal.get().change()))) {
+    if (request.proposal().isPresent()
+        && (proposal.isEmpty() || builds.holdsUp(proposal.get().change()))) {
       underWay.remove(request.id());
       return;
     }

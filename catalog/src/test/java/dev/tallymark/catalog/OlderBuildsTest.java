@@ -55,9 +55,9 @@ class OlderBuildsTest {
     assertThat(cluster.newest().programs()).containsOnlyKeys("usual");
 
     upgrade.run();
-old.crash();
-old.start();
-cluster.world.run(5_000);
+    old.crash();
+    old.start();
+    cluster.world.run(5_000);
     assertThat(cluster.propose(tally, QUOTIENT)).isEqualTo(Outcome.CHANGED);
   }
 

@@ -31,7 +31,7 @@ public final class FakeCatalog {
   private final List<Fleet> versions = new ArrayList<>();
   private final Map<String, View> views = new TreeMap<>();
   private final Set<String> cutOff = new HashSet<>();
-private List<String> olderNodes = List.of();
+  private List<String> olderNodes = List.of();
   private boolean down;
   private long maxLagMillis = 2;
 
@@ -94,9 +94,11 @@ private List<String> olderNodes = List.of();
   }
 
   /** What every node is told of the builds. It holds no change back. */
-public void setOlderNodes(List<String> nodes) { olderNodes = nodes; }
+  public void setOlderNodes(List<String> nodes) {
+    olderNodes = nodes;
+  }
 
-/** Each request, reply and piece of news takes up to this long. */
+  /** Each request, reply and piece of news takes up to this long. */
   public void setMaxLagMillis(long millis) {
     maxLagMillis = millis;
   }
@@ -123,10 +125,12 @@ public void setOlderNodes(List<String> nodes) { olderNodes = nodes; }
     }
 
     @Override
-public List<String> olderNodes() { return olderNodes; }
+    public List<String> olderNodes() {
+      return olderNodes;
+    }
 
-@Override
-public void watch(Consumer<Fleet> watcher) {
+    @Override
+    public void watch(Consumer<Fleet> watcher) {
       watchers.add(watcher);
     }
 

@@ -135,7 +135,7 @@ class ChangesAfterRestartTest {
   }
 
   /** K27. */
-@Test
+  @Test
   void aStalledProgramIsReplacedAlthoughADepotHasLeft() {
     var blinded = ScriptedFleet.blinded(2, 2, 1);
     Deployment stalled = blinded.deploy("hit", hits("arrive"));
@@ -153,44 +153,46 @@ class ChangesAfterRestartTest {
   }
 
   @Test
-void theFactsOfADepotThatHasLeftAndIsOffBoundAStalledProgram() {
-var blinded = ScriptedFleet.blinded(2, 2, 1);
-Deployment stalled = stallBesideADepotThatLeft(blinded, hits("arrive"));
-var reviser = new Reviser(blinded, "t0");
+  void theFactsOfADepotThatHasLeftAndIsOffBoundAStalledProgram() {
+    var blinded = ScriptedFleet.blinded(2, 2, 1);
+    Deployment stalled = stallBesideADepotThatLeft(blinded, hits("arrive"));
+    var reviser = new Reviser(blinded, "t0");
 
-assertThat(reviser.replace(stalled, hits("depart"), 5 * HOUR - 1)).isEqualTo(new ReplaceOutcome.Unsure());
-assertThat(reviser.replace(stalled, hits("depart"), 5 * HOUR)).isEqualTo(done(5 * HOUR, "hit"));
-}
+    assertThat(reviser.replace(stalled, hits("depart"), 5 * HOUR - 1))
+        .isEqualTo(new ReplaceOutcome.Unsure());
+    assertThat(reviser.replace(stalled, hits("depart"), 5 * HOUR)).isEqualTo(done(5 * HOUR, "hit"));
+  }
 
-/** The depot that left has settled the hour after its scan, which no other close has reached. */
-@Test
-void aWaitForThatDepotAloneCountsToItsEnd() {
-var blinded = ScriptedFleet.blinded(2, 2, 1);
-Deployment stalled = stallBesideADepotThatLeft(blinded, ScriptedFleet.QUIET);
-var reviser = new Reviser(blinded, "t0");
-String next = ScriptedFleet.QUIET + "// again";
+  /** The depot that left has settled the hour after its scan, which no other close has reached. */
+  @Test
+  void aWaitForThatDepotAloneCountsToItsEnd() {
+    var blinded = ScriptedFleet.blinded(2, 2, 1);
+    Deployment stalled = stallBesideADepotThatLeft(blinded, ScriptedFleet.QUIET);
+    var reviser = new Reviser(blinded, "t0");
+    String next = ScriptedFleet.QUIET + "// again";
 
-assertThat(reviser.replace(stalled, next, 6 * HOUR - 1)).isEqualTo(new ReplaceOutcome.Unsure());
-ScriptedFleet.site("d001").forEach(node -> blinded.member(node).start());
-blinded.settle();
-assertThat(reviser.replace(stalled, next, 6 * HOUR)).isEqualTo(done(6 * HOUR, "hit"));
-}
+    assertThat(reviser.replace(stalled, next, 6 * HOUR - 1)).isEqualTo(new ReplaceOutcome.Unsure());
+    ScriptedFleet.site("d001").forEach(node -> blinded.member(node).start());
+    blinded.settle();
+    assertThat(reviser.replace(stalled, next, 6 * HOUR)).isEqualTo(done(6 * HOUR, "hit"));
+  }
 
-private static Deployment stallBesideADepotThatLeft(ScriptedFleet blinded, String source) {
-Deployment stalled = blinded.deploy("hit", source);
-var _ = blinded.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
-blinded.scan("p", "d001", 5 * HOUR, "arrive");
-blinded.close(Time.FOR_EVER, "d001");
-blinded.close(2 * HOUR, "d000");
-blinded.settle();
-ScriptedFleet.site("d001").forEach(node -> blinded.member(node).crash());
-blinded.tally("t1").crash();
-blinded.tally("t1").start();
-blinded.world.run(30_000);
-return stalled;
-}
+  private static Deployment stallBesideADepotThatLeft(ScriptedFleet blinded, String source) {
+    Deployment stalled = blinded.deploy("hit", source);
+    var _ = blinded.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
+    blinded.scan("p", "d001", 5 * HOUR, "arrive");
+    blinded.close(Time.FOR_EVER, "d001");
+    blinded.close(2 * HOUR, "d000");
+    blinded.settle();
+    ScriptedFleet.site("d001").forEach(node -> blinded.member(node).crash());
+    blinded.tally("t1").crash();
+    blinded.tally("t1").start();
+    blinded.world.run(30_000);
+    return stalled;
+  }
 
-@Test void aDepotThatHasRetiredIsNotWaitedFor() {
+  @Test
+  void aDepotThatHasRetiredIsNotWaitedFor() {
     goOnHoliday(Time.FOR_EVER);
     restart();
 

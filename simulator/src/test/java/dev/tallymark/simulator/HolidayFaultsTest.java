@@ -4,9 +4,9 @@ import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.engine.Values;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;

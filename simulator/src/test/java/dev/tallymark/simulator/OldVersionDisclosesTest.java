@@ -1,11 +1,11 @@
 package dev.tallymark.simulator;
-import dev.tallymark.node.Topic;
 
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
 import java.util.OptionalLong;
@@ -45,7 +45,6 @@ class OldVersionDisclosesTest {
   }
 
   @Test
-  
   void whileATwinHasNotHeardOfTheReplacement() {
     var outcome = reviser.begin(program, hits("depart"), OptionalLong.of(3 * HOUR));
     fleet.world.runUntil(() -> reviser.now("hit").tenure().version() == 2, 30_000);
@@ -59,35 +58,35 @@ class OldVersionDisclosesTest {
   }
 
   @Test
-void whatWaitedBehindTheFenceIsDroppedOnceTheTwinHasHeard() {
-var outcome = reviser.begin(program, hits("depart"), OptionalLong.of(3 * HOUR));
-fleet.world.runUntil(() -> reviser.now("hit").tenure().version() == 2, 30_000);
-List.of("t0", "t1").forEach(node -> fleet.catalog.setCutOff(node, true));
-scanLaterOnes();
-fleet.scan("early", "d000", 2 * HOUR, "arrive");
-fleet.close(5 * HOUR, "d000");
-List.of("t0", "t1").forEach(node -> fleet.catalog.setCutOff(node, false));
-assertThat(reviser.finish(outcome)).isEqualTo(done(3 * HOUR, "hit"));
+  void whatWaitedBehindTheFenceIsDroppedOnceTheTwinHasHeard() {
+    var outcome = reviser.begin(program, hits("depart"), OptionalLong.of(3 * HOUR));
+    fleet.world.runUntil(() -> reviser.now("hit").tenure().version() == 2, 30_000);
+    List.of("t0", "t1").forEach(node -> fleet.catalog.setCutOff(node, true));
+    scanLaterOnes();
+    fleet.scan("early", "d000", 2 * HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    List.of("t0", "t1").forEach(node -> fleet.catalog.setCutOff(node, false));
+    assertThat(reviser.finish(outcome)).isEqualTo(done(3 * HOUR, "hit"));
 
-assertThat(reviser.rowsAt("t2", program)).containsExactly("early v1");
-assertThat(reviser.progressAt("t2", program)).isEqualTo(5 * HOUR);
-assertThat(LesserPromisesTest.disclosed(fleet.world)).isBetween(1L, 2L);
-}
+    assertThat(reviser.rowsAt("t2", program)).containsExactly("early v1");
+    assertThat(reviser.progressAt("t2", program)).isEqualTo(5 * HOUR);
+    assertThat(LesserPromisesTest.disclosed(fleet.world)).isBetween(1L, 2L);
+  }
 
-@Test
-void aFenceThatIsGivenUpWithNoQuorumHoldsNoDisclosureBack() {
-reviser.begin(program, hits("depart"), OptionalLong.of(3 * HOUR));
-fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 5_000);
-var _ = fleet.world.network().lose(message -> message.topic() == Topic.REVISIONS);
-fleet.world.run(1_000);
-fleet.catalog.setDown(true);
-scanLaterOnes();
-fleet.world.run(20_000);
+  @Test
+  void aFenceThatIsGivenUpWithNoQuorumHoldsNoDisclosureBack() {
+    reviser.begin(program, hits("depart"), OptionalLong.of(3 * HOUR));
+    fleet.world.runUntil(() -> !fleet.catalog.fleet().revisions().fences().isEmpty(), 5_000);
+    var _ = fleet.world.network().lose(message -> message.topic() == Topic.REVISIONS);
+    fleet.world.run(1_000);
+    fleet.catalog.setDown(true);
+    scanLaterOnes();
+    fleet.world.run(20_000);
 
-assertThat(reviser.rowsAt("t2", program)).hasSize(5);
-}
+    assertThat(reviser.rowsAt("t2", program)).hasSize(5);
+  }
 
-private void scanLaterOnes() {
+  private void scanLaterOnes() {
     fleet.scans(List.of("A", "B", "C", "D", "E"), "d000", 4 * HOUR, "arrive");
   }
 }

@@ -49,25 +49,26 @@ class RepeatAfterResumingTest {
   }
 
   /** Only the cursor could tell t1 that the depot which it does not hear has scanned P too. */
-@Test
-@KnownBug("a row that the progress covered")
-void norOneThatItDerivesFromALaterFact() {
-var oneShard = new ScriptedFleet(2, 2, 1);
-Deployment program = oneShard.deploy("seen", seen.source());
-oneShard.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
-oneShard.scans(List.of("O", "P"), "d000", 500, "arrive");
-oneShard.close(1_000, "d000", "d001");
-oneShard.settle();
-String cursor = oneShard.events("t0", program, Optional.empty()).getLast().cursor();
-oneShard.scans(List.of("P", "Q"), "d001", 5_000, "arrive");
-oneShard.settle();
+  @Test
+  @KnownBug("a row that the progress covered")
+  void norOneThatItDerivesFromALaterFact() {
+    var oneShard = new ScriptedFleet(2, 2, 1);
+    Deployment program = oneShard.deploy("seen", seen.source());
+    oneShard.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
+    oneShard.scans(List.of("O", "P"), "d000", 500, "arrive");
+    oneShard.close(1_000, "d000", "d001");
+    oneShard.settle();
+    String cursor = oneShard.events("t0", program, Optional.empty()).getLast().cursor();
+    oneShard.scans(List.of("P", "Q"), "d001", 5_000, "arrive");
+    oneShard.settle();
 
-List<List<Object>> rows = ScriptedFleet.rowsOf(oneShard.events("t1", program, Optional.of(cursor)));
-assertThat(rows).contains(List.of("Q"));
-assertThat(rows).as("a row that the progress covered").doesNotContain(List.of("P"));
-}
+    List<List<Object>> rows =
+        ScriptedFleet.rowsOf(oneShard.events("t1", program, Optional.of(cursor)));
+    assertThat(rows).contains(List.of("Q"));
+    assertThat(rows).as("a row that the progress covered").doesNotContain(List.of("P"));
+  }
 
-/** The subscriber lacks a row that t1, which lost its disk, has ahead of some that it has. */
+  /** The subscriber lacks a row that t1, which lost its disk, has ahead of some that it has. */
   private String cursorOfAnotherOrder() {
     String cursor = readAllThatRanAhead();
     fleet.scan("other", "d000", 4_000, "arrive");

@@ -63,7 +63,6 @@ class SlowPlanningTest {
   }
 
   @Test
-  
   void theReadersOfATableDoNotWaitWhileOneOfThemIsPlanned() {
     String reads = Reviser.hits("arrive").replace("}.", ", depot: d}, !region(d, \"none\").");
     Deployment program = ann.deploy("p", reads);
@@ -83,70 +82,75 @@ class SlowPlanningTest {
   }
 
   @Test
-void plansThatTookLongServeIfNoSubscriberHasPassedTheirTime() {
-Deployment program = deployTwoReaders();
-Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
-List<ReplaceOutcome> outcome = beginTable(false);
-fleet.world.run(20_000);
-free.run();
+  void plansThatTookLongServeIfNoSubscriberHasPassedTheirTime() {
+    Deployment program = deployTwoReaders();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    List<ReplaceOutcome> outcome = beginTable(false);
+    fleet.world.run(20_000);
+    free.run();
 
-assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR, "p", "slow"));
-fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
-fleet.settle();
-assertThat(ann.rowsAt("t1", program)).containsExactly("A v2");
-}
+    assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR, "p", "slow"));
+    fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
+    fleet.settle();
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v2");
+  }
 
-@Test
-void underAWallClockTheTableIsThenPlannedForALaterTimeWithNoFence() {
-Deployment program = deployTwoReaders();
-fleet.world.setWallMillis(ScriptedFleet.HOUR);
-Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
-List<ReplaceOutcome> outcome = beginTable(true);
-fleet.world.run(20_000);
-fleet.scan("A", "d000", fleet.world.wallMillis(), "arrive");
-fleet.world.run(1_000);
-free.run();
-fleet.world.runUntil(() -> fences() > 0, 5_000);
-var _ = fleet.busyThreads.occupy(purpose -> purpose.startsWith("fenced"));
-long now = fleet.world.wallMillis();
+  @Test
+  void underAWallClockTheTableIsThenPlannedForALaterTimeWithNoFence() {
+    Deployment program = deployTwoReaders();
+    fleet.world.setWallMillis(ScriptedFleet.HOUR);
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    List<ReplaceOutcome> outcome = beginTable(true);
+    fleet.world.run(20_000);
+    fleet.scan("A", "d000", fleet.world.wallMillis(), "arrive");
+    fleet.world.run(1_000);
+    free.run();
+    fleet.world.runUntil(() -> fences() > 0, 5_000);
+    var _ = fleet.busyThreads.occupy(purpose -> purpose.startsWith("fenced"));
+    long now = fleet.world.wallMillis();
 
-assertThat(ann.finish(outcome)).isInstanceOfSatisfying(ReplaceOutcome.Done.class, done -> assertThat(done.at()).isBetween(now + 21_000, now + 50_000));
-fleet.scan("B", "d000", now + 50_001, "arrive");
-fleet.settle();
-assertThat(ann.rowsAt("t1", program)).containsExactly("A v1", "B v2");
-}
+    assertThat(ann.finish(outcome))
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class,
+            done -> assertThat(done.at()).isBetween(now + 21_000, now + 50_000));
+    fleet.scan("B", "d000", now + 50_001, "arrive");
+    fleet.settle();
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v1", "B v2");
+  }
 
-@Test
-void underAManualClockItIsPlannedAgainBehindAFence() {
-Deployment program = deployTwoReaders();
-Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
-List<ReplaceOutcome> outcome = beginTable(false);
-fleet.world.run(20_000);
-fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
-fleet.world.run(1_000);
-free.run();
+  @Test
+  void underAManualClockItIsPlannedAgainBehindAFence() {
+    Deployment program = deployTwoReaders();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    List<ReplaceOutcome> outcome = beginTable(false);
+    fleet.world.run(20_000);
+    fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
+    fleet.world.run(1_000);
+    free.run();
 
-assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR + 1, "p", "slow"));
-assertThat(ann.rowsAt("t1", program)).containsExactly("A v1");
-}
+    assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR + 1, "p", "slow"));
+    assertThat(ann.rowsAt("t1", program)).containsExactly("A v1");
+  }
 
-private Deployment deployTwoReaders() {
-String reads = Reviser.hits("arrive").replace("}.", ", depot: d}, !region(d, \"none\").");
-Deployment program = ann.deploy("p", reads);
-ann.deploy("slow", reads + "// slow");
-closeAnHour();
-return program;
-}
+  private Deployment deployTwoReaders() {
+    String reads = Reviser.hits("arrive").replace("}.", ", depot: d}, !region(d, \"none\").");
+    Deployment program = ann.deploy("p", reads);
+    ann.deploy("slow", reads + "// slow");
+    closeAnHour();
+    return program;
+  }
 
-private List<ReplaceOutcome> beginTable(boolean wallClock) {
-var outcome = new ArrayList<ReplaceOutcome>();
-var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", "north"))));
-var request = new NewTable(rows, OptionalLong.empty(), "admin", 0, wallClock);
-fleet.tally("t0").call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
-return outcome;
-}
+  private List<ReplaceOutcome> beginTable(boolean wallClock) {
+    var outcome = new ArrayList<ReplaceOutcome>();
+    var rows = StaticTable.Rows.of("region", List.of(Values.encode(List.of("d000", "north"))));
+    var request = new NewTable(rows, OptionalLong.empty(), "admin", 0, wallClock);
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    return outcome;
+  }
 
-private void closeAnHour() {
+  private void closeAnHour() {
     fleet.close(ScriptedFleet.HOUR, "d000");
     fleet.settle();
   }

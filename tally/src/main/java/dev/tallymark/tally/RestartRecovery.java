@@ -1,14 +1,10 @@
 package dev.tallymark.tally;
-import dev.tallymark.tally.replace.Replacements;
-import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.analyzer.plan.Plan;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
@@ -25,6 +21,8 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.Questions;
+import dev.tallymark.tally.replace.Replacements;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +60,7 @@ final class RestartRecovery {
   private final Catalog catalog;
   private final Genesis genesis;
   private final Supplier<Questions> questions;
-private final Supplier<Replacements> replacements;
+  private final Supplier<Replacements> replacements;
   private final Function<Deployment, Planned> plans;
   private final Answers answers;
 
@@ -81,10 +79,13 @@ private final Supplier<Replacements> replacements;
   /** The origins of the programs that have given all that follows from those logs. */
   private final Set<Long> regained = new HashSet<>();
 
-  /** By a program's id, the last time that it can wait for on those logs. For ever until that is known. */
-private Map<Long, Long> lastWaits = new HashMap<>();
+  /**
+   * By a program's id, the last time that it can wait for on those logs. For ever until that is
+   * known.
+   */
+  private Map<Long, Long> lastWaits = new HashMap<>();
 
-// By the ids of their runs.
+  // By the ids of their runs.
   private final Set<Long> drained = new HashSet<>();
   private final Map<Long, Runnable> draining = new TreeMap<>();
 
@@ -92,13 +93,15 @@ private Map<Long, Long> lastWaits = new HashMap<>();
       Clock clock,
       Catalog catalog,
       Genesis genesis,
-      Supplier<Questions> questions, Supplier<Replacements> replacements, Function<Deployment, Planned> plans,
+      Supplier<Questions> questions,
+      Supplier<Replacements> replacements,
+      Function<Deployment, Planned> plans,
       Answers answers) {
     this.clock = clock;
     this.catalog = catalog;
     this.genesis = genesis;
     this.questions = questions;
-this.replacements = replacements;
+    this.replacements = replacements;
     this.plans = plans;
     this.answers = answers;
     tallies = catalog.current().tallies();
@@ -114,7 +117,7 @@ this.replacements = replacements;
     ends = new TreeMap<>();
     logs = null;
     regained.clear();
-lastWaits = new HashMap<>();
+    lastWaits = new HashMap<>();
     drained.clear();
     draining.values().forEach(Runnable::run);
     draining.clear();
@@ -190,56 +193,73 @@ lastWaits = new HashMap<>();
       regained.add(program.origin());
       return OptionalLong.of(Time.NEVER);
     }
-    long latest = hasCloseForEver(known.closes()) ? latestBesideEnds(program, known.closes(), newest) : newest;
-if (latest == Time.FOR_EVER) {
-return OptionalLong.empty();
-}
+    long latest =
+        hasCloseForEver(known.closes())
+            ? latestBesideEnds(program, known.closes(), newest)
+            : newest;
+    if (latest == Time.FOR_EVER) {
+      return OptionalLong.empty();
+    }
     // A suspended program comes no further, so all of that counts.
     long bound = answers.highWaterFrom(program, latest);
     return suspended || bound <= bearable ? OptionalLong.of(bound) : OptionalLong.empty();
   }
 
   /**
- * The latest stamp or progress that the program can have had, or for ever if that is not known. A close for ever meets any wait
- * that is for its depot alone, so unless every wait is for all depots, the rules must bound them.
- */
-private long latestBesideEnds(Deployment program, Cut closes, long newestHeard) {
-long newest = closes.roster().names().stream().filter(depot -> !ends.containsKey(depot)).mapToLong(this::newestOfDeparted).reduce(newestHeard, Math::max);
-List<Planned> runs = program.runs().map(plans).toList();
-if (newest == Time.FOR_EVER || runs.stream().anyMatch(run -> run.unusable().isPresent() || readsEndedStream(run, closes))) {
-return Time.FOR_EVER;
-}
-if (program.tenure().version() == 1 && runs.stream().allMatch(run -> waitsOnlyForAll(run.plan()))) {
-return newest;
-}
-Map<Long, Long> found = lastWaits;
-if (found.putIfAbsent(program.id(), Time.FOR_EVER) == null) {
-replacements.get().findLastWait(program, newest, last -> found.put(program.id(), last));
-}
-return found.getOrDefault(program.id(), Time.FOR_EVER);
-}
+   * The latest stamp or progress that the program can have had, or for ever if that is not known. A
+   * close for ever meets any wait that is for its depot alone, so unless every wait is for all
+   * depots, the rules must bound them.
+   */
+  private long latestBesideEnds(Deployment program, Cut closes, long newestHeard) {
+    long newest =
+        closes.roster().names().stream()
+            .filter(depot -> !ends.containsKey(depot))
+            .mapToLong(this::newestOfDeparted)
+            .reduce(newestHeard, Math::max);
+    List<Planned> runs = program.runs().map(plans).toList();
+    if (newest == Time.FOR_EVER
+        || runs.stream()
+            .anyMatch(run -> run.unusable().isPresent() || readsEndedStream(run, closes))) {
+      return Time.FOR_EVER;
+    }
+    if (program.tenure().version() == 1
+        && runs.stream().allMatch(run -> waitsOnlyForAll(run.plan()))) {
+      return newest;
+    }
+    Map<Long, Long> found = lastWaits;
+    if (found.putIfAbsent(program.id(), Time.FOR_EVER) == null) {
+      replacements.get().findLastWait(program, newest, last -> found.put(program.id(), last));
+    }
+    return found.getOrDefault(program.id(), Time.FOR_EVER);
+  }
 
-/** Nothing says what a site had that is written off, or that left under an earlier build. */
-private long newestOfDeparted(String depot) {
-return requireNonNull(catalog.current().sites().get(depot)).status().closedAhead()
-.filter(log -> log.through() == Time.FOR_EVER)
-.map(log -> Math.max(log.latestFact(), log.horizon()))
-.orElse(Time.FOR_EVER);
-}
+  /** Nothing says what a site had that is written off, or that left under an earlier build. */
+  private long newestOfDeparted(String depot) {
+    return requireNonNull(catalog.current().sites().get(depot))
+        .status()
+        .closedAhead()
+        .filter(log -> log.through() == Time.FOR_EVER)
+        .map(log -> Math.max(log.latestFact(), log.horizon()))
+        .orElse(Time.FOR_EVER);
+  }
 
-private static boolean readsEndedStream(Planned run, Cut closes) {
-return IntStream.range(0, closes.streams())
-.filter(stream -> run.streams().isEmpty() || run.streams().contains(stream))
-.anyMatch(stream -> closes.through(stream) == Time.FOR_EVER);
-}
+  private static boolean readsEndedStream(Planned run, Cut closes) {
+    return IntStream.range(0, closes.streams())
+        .filter(stream -> run.streams().isEmpty() || run.streams().contains(stream))
+        .anyMatch(stream -> closes.through(stream) == Time.FOR_EVER);
+  }
 
-private static boolean waitsOnlyForAll(Plan plan) {
-return plan.stages().stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream)
-.flatMap(step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty())
-.allMatch(wait -> !(wait instanceof Wait.Close close) || close.owners() instanceof Wait.Every);
-}
+  private static boolean waitsOnlyForAll(Plan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.strata().stream())
+        .flatMap(List::stream)
+        .flatMap(
+            step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty())
+        .allMatch(
+            wait -> !(wait instanceof Wait.Close close) || close.owners() instanceof Wait.Every);
+  }
 
-/** One may have come and gone between two versions that this node has seen. */
+  /** One may have come and gone between two versions that this node has seen. */
   private boolean hasLostTally(Fleet fleet) {
     return !fleet.tallies().containsAll(tallies)
         || fleet.membership().removed().size() > removedNodes;

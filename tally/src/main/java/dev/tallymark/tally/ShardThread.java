@@ -1,6 +1,4 @@
 package dev.tallymark.tally;
-import dev.tallymark.tally.disclose.DisclosureLimits;
-import java.util.function.Supplier;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -13,12 +11,14 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
+import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.twin.Twin;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +70,8 @@ final class ShardThread {
       Kennel kennel,
       Consumer<Change> propose,
       Consumer<Deployment> resume,
-      ShardHandover handover, Supplier<DisclosureLimits> disclosureLimits) {
+      ShardHandover handover,
+      Supplier<DisclosureLimits> disclosureLimits) {
     host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
@@ -89,7 +90,8 @@ final class ShardThread {
                         plans,
                         kennel,
                         store,
-                        suspendedEverywhere::contains, disclosureLimits),
+                        suspendedEverywhere::contains,
+                        disclosureLimits),
                 change -> node.clock().after(0, () -> propose.accept(change)),
                 program -> node.clock().after(0, () -> resume.accept(program)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)));

@@ -131,7 +131,15 @@ public final class TallyNode implements Tally {
         shards.put(
             place,
             new ShardThread(
-                host, place, genesis, this::planOf, pool, propose, this::resume, handover, answers::disclosureLimits));
+                host,
+                place,
+                genesis,
+                this::planOf,
+                pool,
+                propose,
+                this::resume,
+                handover,
+                answers::disclosureLimits));
       }
     }
     isolation = new Isolation(host.clock(), host.name());
@@ -141,7 +149,14 @@ public final class TallyNode implements Tally {
     progressPoll = new ProgressPoll(host, catalog, answers);
     witnesses = new Witnesses(host, catalog);
     recovery =
-        new RestartRecovery(host.clock(), catalog, genesis, this::questions, this::replacements, this::planOf, answers);
+        new RestartRecovery(
+            host.clock(),
+            catalog,
+            genesis,
+            this::questions,
+            this::replacements,
+            this::planOf,
+            answers);
     replacements =
         new Replacements(
             host,
@@ -517,13 +532,17 @@ public final class TallyNode implements Tally {
     if (part.isAnswers()) {
       requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
     } else if (Note.read(in) instanceof Note note && !isLoanToOlderBuild(from, note)) {
-threadOf(part).handBerth(berth -> berth.receive(from, note));
-}
-}
+      threadOf(part).handBerth(berth -> berth.receive(from, note));
+    }
+  }
 
-/** An older build would pass over the held answers in this one's checkpoints, and so lose them. It gets no offer, and has the depots replay their logs or waits for its upgrade. */
-private boolean isLoanToOlderBuild(String from, Note note) {
-return (note instanceof Note.Ask || note instanceof Note.Pull) && catalog.olderNodes().contains(from);
+  /**
+   * An older build would pass over the held answers in this one's checkpoints, and so lose them. It
+   * gets no offer, and has the depots replay their logs or waits for its upgrade.
+   */
+  private boolean isLoanToOlderBuild(String from, Note note) {
+    return (note instanceof Note.Ask || note instanceof Note.Pull)
+        && catalog.olderNodes().contains(from);
   }
 
   private void receiveReply(String from, byte[] body) {

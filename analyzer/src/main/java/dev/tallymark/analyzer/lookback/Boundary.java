@@ -143,12 +143,13 @@ public final class Boundary {
   }
 
   /** The latest time that these rules can wait for, with no fact or tick after a time. */
-public static long lastWaitOf(Analysis rules, long until, TableRanges ranges) {
-var boundary = new Boundary(rules, rules, until);
-return boundary.lastWait(rules.program().outputs().stream().filter(boundary::waits).toList(), ranges);
-}
+  public static long lastWaitOf(Analysis rules, long until, TableRanges ranges) {
+    var boundary = new Boundary(rules, rules, until);
+    return boundary.lastWait(
+        rules.program().outputs().stream().filter(boundary::waits).toList(), ranges);
+  }
 
-/** Copies of the old rules for the dated outputs, with just the rows that can be early. */
+  /** Copies of the old rules for the dated outputs, with just the rows that can be early. */
   List<Rule> datedRules(String prefix, Map<String, Relation> into) {
     List<Rule> copies = CandidateRules.of(old, dated(), Time.NEVER, lastDated(), prefix, into);
     List<String> read =

@@ -1,7 +1,7 @@
 package dev.tallymark.analyzer.share;
-import dev.tallymark.language.core.Functor;
 
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -48,17 +48,17 @@ public final class Form {
   }
 
   /** False only if it surely does not. A constant may look the same. */
-boolean mayNameWaitTime() {
-byte[] call = {FormWriter.CALL, (byte) Functor.WAIT_TIME.ordinal(), 1};
-for (int at = 0; at + call.length <= bytes.length; at++) {
-if (Arrays.equals(bytes, at, at + call.length, call, 0, call.length)) {
-return true;
-}
-}
-return false;
-}
+  boolean mayNameWaitTime() {
+    byte[] call = {FormWriter.CALL, (byte) Functor.WAIT_TIME.ordinal(), 1};
+    for (int at = 0; at + call.length <= bytes.length; at++) {
+      if (Arrays.equals(bytes, at, at + call.length, call, 0, call.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-void write(Out out) {
+  void write(Out out) {
     out.fixed(id).bytes(bytes);
   }
 

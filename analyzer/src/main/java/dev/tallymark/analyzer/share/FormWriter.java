@@ -24,8 +24,8 @@ import java.util.function.Consumer;
 
 /** Writes a stage with its relations numbered by position, and its variables by first use. */
 final class FormWriter {
-/** The kind of a term that calls a functor. */
-static final byte CALL = 3;
+  /** The kind of a term that calls a functor. */
+  static final byte CALL = 3;
 
   /** Added to the type of a column that leaves as a token. */
   static final int BLINDED = 64;

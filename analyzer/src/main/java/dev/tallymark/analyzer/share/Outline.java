@@ -25,11 +25,12 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
   }
 
   /** Whether it may name the one functor that version 2 of the formats lacks. */
-public boolean mayNameWaitTime() {
-return remainder.filter(left -> left.form.mayNameWaitTime()).isPresent() || extracts.stream().anyMatch(extract -> extract.form().mayNameWaitTime());
-}
+  public boolean mayNameWaitTime() {
+    return remainder.filter(left -> left.form.mayNameWaitTime()).isPresent()
+        || extracts.stream().anyMatch(extract -> extract.form().mayNameWaitTime());
+  }
 
-public void write(Out out) {
+  public void write(Out out) {
     out.list(extracts, (extract, o) -> extract.form().write(o.natural(extract.send())));
     out.flag(remainder.isPresent());
     remainder.ifPresent(left -> left.form.write(out.list(left.sends, (n, o) -> o.natural(n))));

@@ -1,6 +1,6 @@
 package dev.tallymark.node.fleet;
-import java.util.List;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -37,10 +37,15 @@ public interface Catalog {
     return true;
   }
 
-  /** The nodes that a tally node knows to run an older build. While there are any, a change with a {@link Novelty} is not made, and its outcome is unknown. */
-default List<String> olderNodes() { return List.of(); }
+  /**
+   * The nodes that a tally node knows to run an older build. While there are any, a change with a
+   * {@link Novelty} is not made, and its outcome is unknown.
+   */
+  default List<String> olderNodes() {
+    return List.of();
+  }
 
-/** Why this node's copy cannot follow the catalog, in words for an operator. */
+  /** Why this node's copy cannot follow the catalog, in words for an operator. */
   default Optional<String> trouble() {
     return Optional.empty();
   }

@@ -33,8 +33,9 @@ public final class Novelty {
   private static boolean isIn(ProgramOptions options) {
     return options.outline().filter(Outline::mayNameWaitTime).isPresent()
         || options.lookBack().filter(it -> isIn(it.startPoint())).isPresent()
-        || options.versions().stored().stream().anyMatch(version -> version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER)
-|| isIn(options.previous())
+        || options.versions().stored().stream()
+            .anyMatch(version -> version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER)
+        || isIn(options.previous())
         || options.versions().earlier().stream().anyMatch(run -> isIn(run.options()));
   }
 

@@ -1,9 +1,9 @@
 package dev.tallymark.server.http;
-import java.util.List;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -33,10 +33,12 @@ record CallerCatalog(Catalog catalog, Change.Caller caller) implements Catalog {
   }
 
   @Override
-public List<String> olderNodes() { return catalog.olderNodes(); }
+  public List<String> olderNodes() {
+    return catalog.olderNodes();
+  }
 
-@Override
-public Optional<String> trouble() {
+  @Override
+  public Optional<String> trouble() {
     return catalog.trouble();
   }
 }

@@ -1,10 +1,10 @@
 package dev.tallymark.server.http;
-import java.util.List;
 
 import dev.tallymark.server.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -44,11 +44,15 @@ public final class Problem extends RuntimeException {
   }
 
   static Problem awaitsUpgrade(List<String> olderNodes) {
-return new Problem(503, "This needs a plan that an older build cannot read, and %s still runs one%s. Send it again when the upgrade is over."
-.formatted(olderNodes.getFirst(), olderNodes.size() > 1 ? ", as do " + (olderNodes.size() - 1) + " more" : ""));
-}
+    return new Problem(
+        503,
+        "This needs a plan that an older build cannot read, and %s still runs one%s. Send it again when the upgrade is over."
+            .formatted(
+                olderNodes.getFirst(),
+                olderNodes.size() > 1 ? ", as do " + (olderNodes.size() - 1) + " more" : ""));
+  }
 
-static Problem overloaded() {
+  static Problem overloaded() {
     return new Problem(429, "This node has too much under way. Send the request again shortly.");
   }
 

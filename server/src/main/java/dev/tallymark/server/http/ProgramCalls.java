@@ -1,5 +1,4 @@
 package dev.tallymark.server.http;
-import dev.tallymark.node.fleet.Novelty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +13,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
@@ -350,9 +350,9 @@ final class ProgramCalls {
             exchange.requireValidToken();
           }
           if (outcome == Catalog.Outcome.UNKNOWN) {
-throw unknownOutcome(session, change);
-}
-examiner.settled(
+            throw unknownOutcome(session, change);
+          }
+          examiner.settled(
               change.name(), session.ask(machines -> machines.catalog().current()).version());
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
@@ -398,12 +398,14 @@ examiner.settled(
   }
 
   /** Why the catalog has not confirmed a change that may have a plan in it. */
-static Problem unknownOutcome(Session<Tally> session, Change change) {
-List<String> older = session.ask(machines -> machines.catalog().olderNodes());
-return !older.isEmpty() && Novelty.isIn(change) ? Problem.awaitsUpgrade(older) : Problem.noQuorum();
-}
+  static Problem unknownOutcome(Session<Tally> session, Change change) {
+    List<String> older = session.ask(machines -> machines.catalog().olderNodes());
+    return !older.isEmpty() && Novelty.isIn(change)
+        ? Problem.awaitsUpgrade(older)
+        : Problem.noQuorum();
+  }
 
-private static Problem nameNotFree(String name, List<String> uninformed) {
+  private static Problem nameNotFree(String name, List<String> uninformed) {
     return new Problem(
         503,
         "An earlier program may have been called `%s`, and too many nodes have not confirmed its removal, among them %s. Send this again once they are back, or choose another name."

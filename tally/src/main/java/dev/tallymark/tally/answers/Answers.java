@@ -1,5 +1,4 @@
 package dev.tallymark.tally.answers;
-import dev.tallymark.tally.disclose.DisclosureLimits;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.disclose.DisclosureLimits;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -65,7 +65,7 @@ public final class Answers {
   private final Map<Long, Deployment> inTransition = new TreeMap<>();
 
   private Fleet fleet;
-private volatile DisclosureLimits disclosureLimits;
+  private volatile DisclosureLimits disclosureLimits;
 
   public Answers(
       Host host,
@@ -81,7 +81,7 @@ private volatile DisclosureLimits disclosureLimits;
     fleetIdentity = genesis.identity();
     this.fleet = fleet;
     clerk = new Clerk(host, sitesTime);
-disclosureLimits = new DisclosureLimits(fleet, List.of(), false);
+    disclosureLimits = new DisclosureLimits(fleet, List.of(), false);
     diskGuard =
         new DiskGuard(
             host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
@@ -103,7 +103,7 @@ disclosureLimits = new DisclosureLimits(fleet, List.of(), false);
     List<Deployment> added = newer.programsNotIn(fleet);
     fleet = newer;
     clerk.follow(fleet, genesis);
-disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), disclosureLimits.isSure());
+    disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), disclosureLimits.isSure());
     var ended = new TreeSet<>(early);
     gone.forEach(program -> ended.add(program.origin()));
     gone.forEach(program -> moving.remove(program.origin()));
@@ -134,16 +134,18 @@ disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), disclosureLimits.
   }
 
   /** Any thread may ask. */
-public DisclosureLimits disclosureLimits() { return disclosureLimits; }
+  public DisclosureLimits disclosureLimits() {
+    return disclosureLimits;
+  }
 
-public boolean isAbandoned(long token) {
+  public boolean isAbandoned(long token) {
     return clerk.isAbandoned(token);
   }
 
   /** To be called once this node has all the changes that the catalog had when it started. */
   public void listen() {
     clerk.listen();
-disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), true);
+    disclosureLimits = new DisclosureLimits(fleet, clerk.fences(), true);
     lanes.values().forEach(AnswerLane::listen);
   }
 

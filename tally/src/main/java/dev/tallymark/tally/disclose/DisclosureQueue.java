@@ -34,8 +34,8 @@ public final class DisclosureQueue {
     /** The program must be suspended, with its progress before all of its answers that wait. */
     void capped(long program, String reason);
 
-/** Answers beyond the end of their version are gone, and hold no progress back any more. */
-void dropped();
+    /** Answers beyond the end of their version are gone, and hold no progress back any more. */
+    void dropped();
   }
 
   /** About a thousand ordinary answers. */
@@ -53,7 +53,8 @@ void dropped();
     long bytes;
     long progress = Time.FOR_EVER;
     long latest = Time.NEVER;
-long request; }
+    long request;
+  }
 
   private static final class ProgramQueue {
     final Deployment program;
@@ -115,7 +116,7 @@ long request; }
     AnswerBatch batch = queue.unasked.getLast();
     long weight = weightOf(answer.tuple().values());
     batch.answers.add(answer);
-batch.latest = Math.max(batch.latest, answer.tuple().stamp());
+    batch.latest = Math.max(batch.latest, answer.tuple().stamp());
     batch.progress = Math.min(batch.progress, progress);
     batch.bytes += weight;
     queue.bytes += weight;
@@ -123,41 +124,42 @@ batch.latest = Math.max(batch.latest, answer.tuple().stamp());
   }
 
   /** Asks for as much as may be under way at once. Says whether the limits hold anything back. */
-public boolean flush(DisclosureLimits limits) {
-var held = new ArrayList<ProgramQueue>();
+  public boolean flush(DisclosureLimits limits) {
+    var held = new ArrayList<ProgramQueue>();
     while (!turns.isEmpty() && askedBytes < MAX_ASKED_BYTES) {
       ProgramQueue queue = turns.removeFirst();
       if (!queue.unasked.isEmpty() && queue.asked.size() < BATCHES_ASKED_PER_PROGRAM) {
         if (queue.unasked.getFirst().latest > limits.waitsAfter(queue.program)) {
-held.add(queue);
-} else {
-askOrDrop(queue, queue.unasked.remove(), limits.endsAt(queue.program));
-}
-}
-}
-turns.addAll(held);
-client.flush();
-return !held.isEmpty();
-}
+          held.add(queue);
+        } else {
+          askOrDrop(queue, queue.unasked.remove(), limits.endsAt(queue.program));
+        }
+      }
+    }
+    turns.addAll(held);
+    client.flush();
+    return !held.isEmpty();
+  }
 
-private void askOrDrop(ProgramQueue queue, AnswerBatch batch, long end) {
-if (batch.latest > end) {
-batch.answers.removeIf(answer -> answer.tuple().stamp() > end);
-long dropped = batch.bytes - batch.answers.stream().mapToLong(it -> weightOf(it.tuple().values())).sum();
-batch.bytes -= dropped;
-queue.bytes -= dropped;
-bytes -= dropped;
-owner.dropped();
-}
-if (!batch.answers.isEmpty()) {
-ask(queue, batch);
-}
-if (queue.bytes == 0) {
-queues.remove(queue.program.id());
-} else {
-turns.add(queue);
-}
-}
+  private void askOrDrop(ProgramQueue queue, AnswerBatch batch, long end) {
+    if (batch.latest > end) {
+      batch.answers.removeIf(answer -> answer.tuple().stamp() > end);
+      long dropped =
+          batch.bytes - batch.answers.stream().mapToLong(it -> weightOf(it.tuple().values())).sum();
+      batch.bytes -= dropped;
+      queue.bytes -= dropped;
+      bytes -= dropped;
+      owner.dropped();
+    }
+    if (!batch.answers.isEmpty()) {
+      ask(queue, batch);
+    }
+    if (queue.bytes == 0) {
+      queues.remove(queue.program.id());
+    } else {
+      turns.add(queue);
+    }
+  }
 
   /** Whether the program must derive nothing more until some of its answers have left. */
   public boolean isFullFor(long program) {

@@ -1,5 +1,4 @@
 package dev.tallymark.tally.replace;
-import dev.tallymark.node.fleet.Novelty;
 
 import static java.util.function.Predicate.not;
 
@@ -12,6 +11,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
@@ -52,8 +52,9 @@ import java.util.stream.LongStream;
  *       refused if the fence has gone.
  * </ol>
  *
- * <p>If the fleet is to choose the time, planning comes after the fence, unless that holds several programs back for long. Nothing else is stored, so
- * if this node stops at any step, the others lift the fence and nothing has changed.
+ * <p>If the fleet is to choose the time, planning comes after the fence, unless that holds several
+ * programs back for long. Nothing else is stored, so if this node stops at any step, the others
+ * lift the fence and nothing has changed.
  */
 final class Cutover {
   /** What all of a node's cutovers work with. */
@@ -80,7 +81,7 @@ final class Cutover {
   private static final long BOUNDS_POLL_MILLIS = 1_000;
 
   private static final long LONGEST_PLANNING_FENCE_MILLIS = 5_000;
-private static final long KEEP_MILLIS = 250;
+  private static final long KEEP_MILLIS = 250;
   private static final long RETRY_MILLIS = 100;
   private static final int MAX_ATTEMPTS = 8;
 
@@ -111,10 +112,10 @@ private static final long KEEP_MILLIS = 250;
 
   private int attempts;
 
-/** How long the planning took, if that was too long to hold the answers back for. */
-private OptionalLong planningMillis = OptionalLong.empty();
+  /** How long the planning took, if that was too long to hold the answers back for. */
+  private OptionalLong planningMillis = OptionalLong.empty();
 
-private boolean triedAhead;
+  private boolean triedAhead;
 
   /** For each open question that may read the relation, how far its answers have come. */
   private SortedMap<String, Long> questions = new TreeMap<>();
@@ -254,32 +255,37 @@ private boolean triedAhead;
       long at = revision.at().getAsLong();
       plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));
     } else if (planningMillis.isPresent() && revision.wallClock() && !triedAhead) {
-planAhead(first, planningMillis.getAsLong());
-} else {
-context.reservedWorkers.reserve(this::planBehindFence);
-}
-}
+      planAhead(first, planningMillis.getAsLong());
+    } else {
+      context.reservedWorkers.reserve(this::planBehindFence);
+    }
+  }
 
-/** It chooses a time that will still lie ahead when the planning is done, so that needs no fence. */
-private void planAhead(LogPoll.Replies first, long millis) {
-triedAhead = true;
-long at = Math.max(chosenTime(first), context.host.clock().wallMillis()) + 2 * millis;
-if (revision.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done made && made.at() <= at) {
-finish(made);
-} else {
-plan(first, at, schedules -> commitUnlessPassed(at, schedules));
-}
-}
+  /**
+   * It chooses a time that will still lie ahead when the planning is done, so that needs no fence.
+   */
+  private void planAhead(LogPoll.Replies first, long millis) {
+    triedAhead = true;
+    long at = Math.max(chosenTime(first), context.host.clock().wallMillis()) + 2 * millis;
+    if (revision.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done made
+        && made.at() <= at) {
+      finish(made);
+    } else {
+      plan(first, at, schedules -> commitUnlessPassed(at, schedules));
+    }
+  }
 
-private void commitUnlessPassed(long at, List<Change.Schedule> schedules) {
-fence(at, (fence, replies) -> {
-if (chosenTime(replies) <= at) {
-commit(fence, at, schedules);
-} else {
-retry();
-}
-});
-}
+  private void commitUnlessPassed(long at, List<Change.Schedule> schedules) {
+    fence(
+        at,
+        (fence, replies) -> {
+          if (chosenTime(replies) <= at) {
+            commit(fence, at, schedules);
+          } else {
+            retry();
+          }
+        });
+  }
 
   private void planBehindFence(Workers workers) {
     reserved = Optional.of(workers);
@@ -287,32 +293,44 @@ retry();
         Time.NEVER,
         (fence, replies) -> {
           long at = chosenTime(replies);
-if (programs.size() > 1 && planningMillis.isEmpty()) {
-planBehindShortFence(fence, replies, at);
-} else {
-plan(replies, at, schedules -> commit(fence, at, schedules));
-}
-});
-}
+          if (programs.size() > 1 && planningMillis.isEmpty()) {
+            planBehindShortFence(fence, replies, at);
+          } else {
+            plan(replies, at, schedules -> commit(fence, at, schedules));
+          }
+        });
+  }
 
-/** One program that is costly to plan must not hold back the others. So after a while the fence is lifted, and the plans serve only if no subscriber passes their time. */
-private void planBehindShortFence(AnswerFence fence, LogPoll.Replies replies, long at) {
-long began = context.host.clock().steadyMillis();
-context.host.clock().after(LONGEST_PLANNING_FENCE_MILLIS, () -> {
-if (reserved.isPresent() && token.equals(OptionalLong.of(fence.token()))) {
-liftFence(_ -> {});
-}
-});
-plan(replies, at, schedules -> {
-if (token.isPresent()) {
-commit(fence, at, schedules);
-} else {
-planningMillis = OptionalLong.of(context.host.clock().steadyMillis() - began);
-// The first try to lift it may still be under way, or have failed.
-catalog.propose(new Change.LiftFence(fence.token()), _ -> commitUnlessPassed(at, schedules));
-}
-});
-}
+  /**
+   * One program that is costly to plan must not hold back the others. So after a while the fence is
+   * lifted, and the plans serve only if no subscriber passes their time.
+   */
+  private void planBehindShortFence(AnswerFence fence, LogPoll.Replies replies, long at) {
+    long began = context.host.clock().steadyMillis();
+    context
+        .host
+        .clock()
+        .after(
+            LONGEST_PLANNING_FENCE_MILLIS,
+            () -> {
+              if (reserved.isPresent() && token.equals(OptionalLong.of(fence.token()))) {
+                liftFence(_ -> {});
+              }
+            });
+    plan(
+        replies,
+        at,
+        schedules -> {
+          if (token.isPresent()) {
+            commit(fence, at, schedules);
+          } else {
+            planningMillis = OptionalLong.of(context.host.clock().steadyMillis() - began);
+            // The first try to lift it may still be under way, or have failed.
+            catalog.propose(
+                new Change.LiftFence(fence.token()), _ -> commitUnlessPassed(at, schedules));
+          }
+        });
+  }
 
   private void releaseWorkers() {
     reserved.ifPresent(context.reservedWorkers::release);
@@ -441,9 +459,10 @@ catalog.propose(new Change.LiftFence(fence.token()), _ -> commitUnlessPassed(at,
             finish(new ReplaceOutcome.CannotStart(failures));
           } else if (!awaited.isEmpty()) {
             finish(new ReplaceOutcome.SwitchedOff(List.copyOf(awaited)));
-} else if (!catalog.olderNodes().isEmpty() && schedules.stream().anyMatch(one -> Novelty.isIn(one.draft()))) {
-finish(new ReplaceOutcome.AwaitsUpgrade(catalog.olderNodes()));
-} else {
+          } else if (!catalog.olderNodes().isEmpty()
+              && schedules.stream().anyMatch(one -> Novelty.isIn(one.draft()))) {
+            finish(new ReplaceOutcome.AwaitsUpgrade(catalog.olderNodes()));
+          } else {
             then.accept(schedules);
           }
         });
@@ -632,11 +651,11 @@ finish(new ReplaceOutcome.AwaitsUpgrade(catalog.olderNodes()));
   }
 
   private void lift(Consumer<Boolean> then) {
-releaseWorkers();
-liftFence(then);
-}
+    releaseWorkers();
+    liftFence(then);
+  }
 
-private void liftFence(Consumer<Boolean> then) {
+  private void liftFence(Consumer<Boolean> then) {
     if (token.isEmpty()) {
       then.accept(true);
       return;

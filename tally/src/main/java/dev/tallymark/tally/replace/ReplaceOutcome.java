@@ -57,9 +57,9 @@ public sealed interface ReplaceOutcome {
   record Unsure() implements ReplaceOutcome {}
 
   /** These nodes run an older build, which could not read the new versions. */
-record AwaitsUpgrade(List<String> nodes) implements ReplaceOutcome {}
+  record AwaitsUpgrade(List<String> nodes) implements ReplaceOutcome {}
 
-/** Too few depots replied. */
+  /** Too few depots replied. */
   record TooFewDepots() implements ReplaceOutcome {}
 
   /** The new versions would need facts of these depots, which have closed ahead and are off. */

@@ -1,5 +1,4 @@
 package dev.tallymark.tally.replace;
-import dev.tallymark.node.fleet.Revisions;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
@@ -9,6 +8,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.OldTables;
+import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
@@ -102,13 +102,21 @@ public final class Replacements {
     names.check(program, done);
   }
 
-  /** Calls back once, with the latest time that the program can wait for if no fact is later than {@code newest}. */
-public void findLastWait(Deployment program, long newest, Consumer<Long> done) {
-Revisions revisions = catalog.current().revisions();
-context.workers().map(List.of(new RunPlanner(context.genesis())), planner -> planner.lastWait(program, newest, revisions), found -> done.accept(found.getFirst()));
-}
+  /**
+   * Calls back once, with the latest time that the program can wait for if no fact is later than
+   * {@code newest}.
+   */
+  public void findLastWait(Deployment program, long newest, Consumer<Long> done) {
+    Revisions revisions = catalog.current().revisions();
+    context
+        .workers()
+        .map(
+            List.of(new RunPlanner(context.genesis())),
+            planner -> planner.lastWait(program, newest, revisions),
+            found -> done.accept(found.getFirst()));
+  }
 
-/** Calls back once, with the tally nodes that give no reply. */
+  /** Calls back once, with the tally nodes that give no reply. */
   public void findSilentNodes(Consumer<List<String>> done) {
     context
         .poll()

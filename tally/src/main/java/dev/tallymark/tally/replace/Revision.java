@@ -18,9 +18,11 @@ interface Revision {
   String relation();
 
   /** Whether event time is known to be the time of day. */
-default boolean wallClock() { return false; }
+  default boolean wallClock() {
+    return false;
+  }
 
-/** The outcome, if the catalog alone decides it, as for a request that is made again. */
+  /** The outcome, if the catalog alone decides it, as for a request that is made again. */
   Optional<ReplaceOutcome> settledBy(Fleet fleet);
 
   /** The programs that it may concern. */

@@ -224,19 +224,37 @@ final class RunPlanner {
         .value();
   }
 
-  /** The latest time that any version of the program can wait for, with no fact or tick after a time. */
-long lastWait(Deployment program, long newest, Revisions revisions) {
-long last = newest;
-for (ProgramVersion version : program.fullHistory(revisions)) {
-last = Math.max(last, bounded(new Source(program.name(), version.source()), STEPS,
-() -> withTables(version).then(rules -> Result.of(Boundary.lastWaitOf(rules, newest, tableBounds.in(revisions)), List.of())))
-.value().orElse(Time.FOR_EVER));
-if (last == Time.FOR_EVER) { break; }
-}
-return last;
-}
+  /**
+   * The latest time that any version of the program can wait for, with no fact or tick after a
+   * time.
+   */
+  long lastWait(Deployment program, long newest, Revisions revisions) {
+    long last = newest;
+    for (ProgramVersion version : program.fullHistory(revisions)) {
+      last =
+          Math.max(
+              last,
+              bounded(
+                      new Source(program.name(), version.source()),
+                      STEPS,
+                      () ->
+                          withTables(version)
+                              .then(
+                                  rules ->
+                                      Result.of(
+                                          Boundary.lastWaitOf(
+                                              rules, newest, tableBounds.in(revisions)),
+                                          List.of())))
+                  .value()
+                  .orElse(Time.FOR_EVER));
+      if (last == Time.FOR_EVER) {
+        break;
+      }
+    }
+    return last;
+  }
 
-private Result<Analysis> withTables(ProgramVersion version) {
+  private Result<Analysis> withTables(ProgramVersion version) {
     var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
     return Language.check(schemaOf(version), new Source("program", version.source()))
         .then(program -> Analyzer.analyze(ScopedProgram.of(program, scope)));

@@ -1,6 +1,4 @@
 package dev.tallymark.tally.twin;
-import dev.tallymark.tally.disclose.DisclosureLimits;
-import java.util.function.Supplier;
 
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
@@ -34,6 +32,7 @@ import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.copy.FencedState;
 import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
@@ -48,6 +47,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +92,7 @@ public final class Twin {
 
   /** How soon a program that waits for its receivers looks again. */
   private static final long CROWDED_MILLIS = 5;
+
   private static final long HELD_DISCLOSURE_MILLIS = 50;
 
   private final Host host;
@@ -106,7 +107,7 @@ public final class Twin {
   private final Outboxes outboxes;
   private final Notary notary;
   private final DisclosureQueue undisclosed;
-private final Supplier<DisclosureLimits> disclosureLimits;
+  private final Supplier<DisclosureLimits> disclosureLimits;
   private final Checkpoints checkpoints;
   private final TwinStore store;
   private final LongPredicate isSuspendedEverywhere;
@@ -151,7 +152,8 @@ private final Supplier<DisclosureLimits> disclosureLimits;
       Function<Deployment, Planned> plans,
       Kennel kennel,
       TwinStore store,
-      LongPredicate isSuspendedEverywhere, Supplier<DisclosureLimits> disclosureLimits) {
+      LongPredicate isSuspendedEverywhere,
+      Supplier<DisclosureLimits> disclosureLimits) {
     this.host = host;
     this.isSuspendedEverywhere = isSuspendedEverywhere;
     this.store = store;
@@ -191,7 +193,7 @@ private final Supplier<DisclosureLimits> disclosureLimits;
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
     this.disclosureLimits = disclosureLimits;
-undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
+    undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
     diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);
     budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
     backfills =
@@ -449,8 +451,8 @@ undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
       turn.within(0);
     }
     if (undisclosed.flush(disclosureLimits.get())) {
-turn.within(HELD_DISCLOSURE_MILLIS);
-}
+      turn.within(HELD_DISCLOSURE_MILLIS);
+    }
     if (evaluations.all().size() != programs.size() || frontier.mustReorderRows()) {
       checkpoints.touch();
       reorder();
@@ -708,10 +710,15 @@ turn.within(HELD_DISCLOSURE_MILLIS);
     }
 
     @Override
-    public void capped(long program, String reason) { suspend(program, reason); }
+    public void capped(long program, String reason) {
+      suspend(program, reason);
+    }
 
-@Override
-public void dropped() { evaluations.noteChange(); turn.within(0); }
+    @Override
+    public void dropped() {
+      evaluations.noteChange();
+      turn.within(0);
+    }
   }
 
   private final class Fencing implements WriteOffFence.Parts {
