@@ -129,9 +129,6 @@ public final class Twin {
 
   private Fleet fleet;
 
-  /** Where the tenure of each run of an earlier version ends, by the newest catalog. */
-  private Map<Long, Long> endings = Map.of();
-
   private ProgramSet programs = ProgramSet.NONE;
 
   private boolean sealsMoved = true;
@@ -248,7 +245,6 @@ public final class Twin {
   /** Takes the fleet as the twin's lane sees it. */
   public void follow(Fleet newer) {
     fleet = newer;
-    endings = endingsIn(fleet);
     evaluations.follow(fleet);
     if (evaluations.all().isEmpty() && !fleet.programs().isEmpty()) {
       // No seal comes to such a twin, but the depots wait for a checkpoint of this version.
@@ -491,25 +487,9 @@ public final class Twin {
     if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, item);
     } else if (!isBeforeStart(planned, item.tuple())
-        && planned.program().tenure().includes(item.tuple().stamp())
-        && !wouldBeDisclosedInVain(item)) {
+        && planned.program().tenure().includes(item.tuple().stamp())) {
       notary.add(item);
     }
-  }
-
-  /** A replacement cuts a tenure short while its run goes on, and no node keeps the rest. */
-  private boolean wouldBeDisclosedInVain(Item.Derived answer) {
-    return endings.get(answer.program()) instanceof Long until
-        && answer.tuple().stamp() > until
-        && DisclosureQueue.hasTokens(answer);
-  }
-
-  private static Map<Long, Long> endingsIn(Fleet fleet) {
-    var endings = new HashMap<Long, Long>();
-    fleet.programs().values().stream()
-        .filter(run -> run.tenure().until() != Time.FOR_EVER)
-        .forEach(run -> endings.put(run.id(), run.tenure().until()));
-    return endings;
   }
 
   /**
