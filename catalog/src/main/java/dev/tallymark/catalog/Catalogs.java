@@ -22,30 +22,34 @@ public final class Catalogs {
 
   private static final int MAX_VOTERS = 3;
   private static final int DELTAS_KEPT = 1024;
+  private static final long OFFERED_BYTES = 48 << 20;
 
   private Catalogs() {}
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
   public static Catalog member(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
-    var follower = new Follower(host, copy);
-    RestoredBackup.mergeIfAny(host, copy, follower);
+    var offers = new Offers(host, copy, OFFERED_BYTES);
+ var fetch = new PageFetch(host, copy);
+ var follower = new Follower(host, copy, offers);
+ RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
-    var herald = new Herald(host, copy);
+    var herald = new Herald(host, copy, offers);
     var survey = new Survey(host, copy, herald);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, survey, follower)
+            ? new Voter(host, copy, survey, herald, follower)
             : null;
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
-              Message message = Message.decode(body);
+              Message message = fetch.assemble(from, Message.decode(body), survey::awaits);
               switch (message) {
+                case Message.PullPage pull -> offers.send(from, pull);
                 case Message.Have have -> {
                   follower.heard(from, have);
-                  herald.heard(from, have.version());
+                  herald.heard(from, have);
                   if (herald.audience().contains(from)) {
                     forks.heard(from, have);
                   }
@@ -84,13 +88,18 @@ public final class Catalogs {
   /** For a depot node. It loads nothing of Raft. */
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
-    var follower = new Follower(host, copy);
-    var loan = new SiteLoan(host, copy);
+    var offers = new Offers(host, copy, 0);
+    var fetch = new PageFetch(host, copy);
+    var follower = new Follower(host, copy, offers);
+    var loan = new SiteLoan(host, copy, offers);
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
-              Message message = Message.decode(body);
+              Message message = fetch.assemble(from, Message.decode(body), node -> copy.isTally(node) || loan.borrowsFrom(node));
+              if (message instanceof Message.PullPage pull) {
+                offers.send(from, pull);
+              }
               follower.receiveFromTally(from, message);
               loan.receive(from, message);
             });

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.SortedMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -57,6 +58,15 @@ final class Copy {
     this.genesis = genesis;
     this.deltasKept = deltasKept;
     byte[] version = disk.get(VERSION);
+    SortedMap<String, byte[]> items = storedItems(disk);
+    fleet =
+        version == null
+            ? genesis
+            : new Delta(Delta.WHOLE, new In(version).natural(), items).over(genesis);
+    sources = new SourceItems(items.keySet(), fleet.version());
+  }
+
+  private static SortedMap<String, byte[]> storedItems(Disk disk) {
     var items = new TreeMap<String, byte[]>();
     for (Disk.Item item :
         disk.scan(ITEMS, Space.after(ITEMS), Integer.MAX_VALUE, Integer.MAX_VALUE)) {
@@ -64,11 +74,11 @@ final class Copy {
           new String(item.key(), ITEMS.length, item.key().length - ITEMS.length, UTF_8),
           item.value());
     }
-    fleet =
-        version == null
-            ? genesis
-            : new Delta(Delta.WHOLE, new In(version).natural(), items).over(genesis);
-    sources = new SourceItems(items.keySet(), fleet.version());
+    return items;
+  }
+
+  boolean isOfADepot() {
+    return tally.isEmpty();
   }
 
   Fleet genesis() {
@@ -89,9 +99,14 @@ final class Copy {
   }
 
   Message.Have have() {
+    return have(Long.MAX_VALUE);
+  }
+
+  /** For a node that is at that version. */
+  Message.Have have(long theirs) {
     List<VersionGap> gaps = fleet.membership().gaps();
     return new Message.Have(
-        version(), gaps.isEmpty() ? 0 : gaps.getLast().reign(), refusedIds, addedIn());
+        version(), gaps.isEmpty() ? 0 : gaps.getLast().reign(), refusedIds, addedIn(), isOfADepot() && version() < theirs);
   }
 
   private long addedIn() {
@@ -152,6 +167,11 @@ final class Copy {
 
   Delta whole() {
     return Delta.whole(genesis, fleet);
+  }
+
+  /** The whole as the disk has it, where no long history is one item. */
+  Delta asStored() {
+    return new Delta(Delta.WHOLE, version(), storedItems(disk));
   }
 
   private void advance(Delta delta, Fleet next) {

@@ -1,4 +1,7 @@
 package dev.tallymark.catalog;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Arrays;
 
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
@@ -101,9 +104,37 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     changed.replaceAll(
         (item, value) ->
             item.charAt(0) == PROGRAM && value.length > 0
-                ? Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write)
+                ? sharing(value, Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write))
                 : value);
     return new Delta(from, to, changed);
+  }
+
+  /** The earlier bytes if they are the same, so that large news is not in memory twice. */
+  static byte[] sharing(byte @Nullable [] earlier, byte[] bytes) {
+    return earlier != null && Arrays.equals(earlier, bytes) ? earlier : bytes;
+  }
+
+  long bytes() {
+    return items.entrySet().stream().mapToLong(Delta::bytesOf).sum();
+  }
+
+  /** In parts that pass this size only by their last item. */
+  List<Delta> inParts(int partBytes) {
+    var parts = new ArrayList<Delta>();
+    long filled = partBytes;
+    for (Map.Entry<String, byte[]> item : items.entrySet()) {
+      if (filled >= partBytes) {
+        parts.add(new Delta(from, to, new TreeMap<>()));
+        filled = 0;
+      }
+      parts.getLast().items.put(item.getKey(), item.getValue());
+      filled += bytesOf(item);
+    }
+    return parts;
+  }
+
+  private static long bytesOf(Map.Entry<String, byte[]> item) {
+    return (long) item.getKey().length() + item.getValue().length;
   }
 
   /** All the nodes that have been removed, if it removes any. */

@@ -32,6 +32,7 @@ final class Follower implements Catalog {
 
   private final Host host;
   private final Copy copy;
+ private final Offers offers;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -45,7 +46,8 @@ final class Follower implements Catalog {
   private int polled;
   private boolean syncDue;
 
-  Follower(Host host, Copy copy) {
+  Follower(Host host, Copy copy, Offers offers) {
+ this.offers = offers;
     this.host = host;
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
@@ -137,12 +139,11 @@ final class Follower implements Catalog {
 
   void receive(String from, Message message) {
     switch (message) {
-      case Message.Notice _ -> sayVersion(from);
+      case Message.Notice(long version) -> say(from, copy.have(version));
       case Message.News(Delta delta) -> {
-        copy.learn(delta);
-        sayVersion(from);
+        copy.learn(delta); say(from, copy.have(delta.to()));
       }
-      case Message.Pull(long version) -> send(from, new Message.News(copy.since(version)));
+      case Message.Pull pull -> send(from, offers.answer(pull));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
         copy.learn(delta);
         if (pending.containsKey(id) && copy.version() >= delta.to()) {
@@ -150,7 +151,7 @@ final class Follower implements Catalog {
           finish(id, outcome);
         }
       }
-      case Message.Have _, Message.Request _ -> {}
+      case Message.Have _, Message.Request _, Message.Offer _, Message.PullPage _, Message.Page _ -> {}
     }
   }
 
@@ -226,8 +227,12 @@ final class Follower implements Catalog {
   }
 
   private void sayVersion(String to) {
+    say(to, copy.have());
+  }
+
+  private void say(String to, Message.Have have) {
     if (!copy.fleet().membership().removed().contains(to)) {
-      send(to, copy.have());
+      send(to, have);
     }
   }
 

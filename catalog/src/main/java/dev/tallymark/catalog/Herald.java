@@ -1,4 +1,6 @@
 package dev.tallymark.catalog;
+import java.util.function.Supplier;
+import java.util.TreeMap;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -26,12 +28,16 @@ final class Herald {
   private static final int FAREWELLS = 10;
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Nodes with the same need are sent the same message. */
+  private record Need(long has, boolean isTally, boolean inPages) {}
+
   private static final class Hearer {
     private final int turn;
     private long has = UNHEARD;
     private long offered = UNHEARD;
     private long due = NEVER;
     private int unanswered;
+ private boolean takesPages;
 
     Hearer(int turn) {
       this.turn = turn;
@@ -45,13 +51,15 @@ final class Herald {
 
   private final Host host;
   private final Copy copy;
+ private final Offers offers;
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
   private Map<String, Site> sitesKnown = Map.of();
   private List<String> talliesKnown = List.of();
   private long lastRound;
   private long nextRound = NEVER;
 
-  Herald(Host host, Copy copy) {
+  Herald(Host host, Copy copy, Offers offers) {
+ this.offers = offers;
     this.host = host;
     this.copy = copy;
     lastRound = now() - ROUND_MILLIS;
@@ -69,10 +77,31 @@ final class Herald {
     return audience.keySet();
   }
 
-  void heard(String from, long version) {
+  /**
+   * The news that goes with a reply. If it is large, a depot is offered it in pages, and the reply
+   * names only its version. The depot asks again, and believes a reply once it has that version.
+   */
+  Delta forReply(String node, long has, long version, Supplier<Delta> news) {
+    Hearer hearer = audience.get(node);
+    if (hearer == null || copy.isTally(node) || (hearer.has == has && !hearer.takesPages)) {
+      return news.get();
+    }
+    Message made = offers.newsOrOffer(has, version, news);
+    if (made instanceof Message.News(Delta small)) {
+      return small;
+    }
+    if (hearer.takesPages) {
+      host.network().send(node, Topic.CATALOG, made.encode());
+    }
+    return new Delta(version, version, new TreeMap<>());
+  }
+
+  void heard(String from, Message.Have have) {
+    long version = have.version();
     Hearer hearer = audience.get(from);
     if (hearer != null) {
       hearer.has = version;
+ hearer.takesPages = have.takesPages() || (hearer.takesPages && version >= hearer.offered);
       hearer.unanswered = 0;
       hearer.due = NEVER;
       if (version < copy.version()) {
@@ -133,8 +162,7 @@ final class Herald {
           node, (_, it) -> it.has >= copy.version() || it.unanswered > FAREWELLS ? null : it);
     }
     long soonest = NEVER;
-    var newsForTallies = new HashMap<Long, byte[]>();
-    var newsForDepots = new HashMap<Long, byte[]>();
+    var news = new HashMap<Need, byte[]>();
     for (var entry : audience.entrySet()) {
       Hearer hearer = entry.getValue();
       if (hearer.has >= copy.version()) {
@@ -145,19 +173,26 @@ final class Herald {
             hearer.has == UNHEARD || hearer.isSentNews() ? now : now + hearer.turn * TURN_MILLIS;
       }
       if (hearer.due <= now) {
-        Map<Long, byte[]> news = copy.isTally(entry.getKey()) ? newsForTallies : newsForDepots;
+        String node = entry.getKey();
+        boolean isTally = copy.isTally(node);
         byte[] body =
             hearer.isSentNews()
                 ? news.computeIfAbsent(
-                    hearer.has, has -> new Message.News(copy.since(has, entry.getKey())).encode())
-                : new Message.Notice().encode();
-        host.network().send(entry.getKey(), Topic.CATALOG, body);
+                    new Need(hearer.has, isTally, hearer.takesPages && !isTally), need -> newsFor(node, need).encode())
+                : new Message.Notice(copy.version()).encode();
+        host.network().send(node, Topic.CATALOG, body);
         hearer.offered = copy.version();
         hearer.due = now + Math.min(TURN_MILLIS * ++hearer.unanswered, MAX_RETRY_MILLIS);
       }
       soonest = Math.min(soonest, hearer.due);
     }
     roundAt(soonest);
+  }
+
+  private Message newsFor(String node, Need need) {
+    return need.inPages
+        ? offers.newsOrOffer(need.has, copy.version(), () -> copy.since(need.has, node))
+        : new Message.News(copy.since(need.has, node));
   }
 
   private long now() {

@@ -8,8 +8,8 @@ import java.util.Optional;
 
 /** What is said on {@link Topic#CATALOG}. Every version named here is committed. */
 sealed interface Message {
-  /** From a tally node: say what you have. */
-  record Notice() implements Message {}
+  /** From a tally node at this version, or at an unknown one if it is 0: say what you have. */
+  record Notice(long version) implements Message {}
 
   /**
    * To a tally node, at a start, now and then, and in reply to a notice or news.
@@ -17,17 +17,26 @@ sealed interface Message {
    * @param history the reign of the last gap in its copy's versions, or 0
    * @param refusedIds the runs for whose sake it has refused news
    * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
+   * @param takesPages whether it understands an {@link Offer}. Only a depot says so, and not when it is up to date.
    */
-  record Have(long version, long history, List<Long> refusedIds, long addedIn) implements Message {
+  record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) implements Message {
     Have(long version) {
-      this(version, 0, List.of(), 0);
+      this(version, 0, List.of(), 0, false);
     }
   }
 
   record News(Delta delta) implements Message {}
 
   /** From a voter that is behind the receiver: send news. */
-  record Pull(long version) implements Message {}
+  record Pull(long version, boolean takesPages) implements Message {}
+
+  /** In place of large news: the receiver may fetch it, under this name, in so many pages. */
+  record Offer(long name, long from, long to, int pages) implements Message {}
+
+  record PullPage(long name, int number) implements Message {}
+
+  /** Some of the items of the news that was offered. */
+  record Page(long name, int number, Delta part) implements Message {}
 
   /** To any voter, which passes it on to the leader. With no proposal it only reads. */
   record Request(String origin, long id, long version, Optional<Proposal> proposal)
@@ -39,15 +48,19 @@ sealed interface Message {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Notice _ -> out.octet(0);
-      case Have(long version, long history, List<Long> refusedIds, long addedIn) -> {
+      case Notice(long version) -> out.octet(0).natural(version);
+      case Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) -> {
         out.octet(1).natural(version);
-        if (history != 0 || !refusedIds.isEmpty() || addedIn != 0) {
+        if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || takesPages) {
           out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
+ out.flag(takesPages);
         }
       }
       case News(Delta delta) -> delta.write(out.octet(2));
-      case Pull(long version) -> out.octet(3).natural(version);
+      case Pull(long version, boolean takesPages) -> out.octet(3).natural(version).flag(takesPages);
+      case Offer(long name, long from, long to, int pages) -> out.octet(6).fixed(name).signed(from).natural(to).natural(pages);
+      case PullPage(long name, int number) -> out.octet(7).fixed(name).natural(number);
+      case Page(long name, int number, Delta part) -> part.write(out.octet(8).fixed(name).natural(number));
       case Request(String origin, long id, long version, var proposal) -> {
         out.octet(4).text(origin).fixed(id).natural(version).flag(proposal.isPresent());
         proposal.ifPresent(present -> present.write(out));
@@ -61,15 +74,15 @@ sealed interface Message {
   static Message decode(byte[] body) {
     var in = new In(body);
     return switch (in.octet()) {
-      case 0 -> new Notice();
+      case 0 -> new Notice(in.hasMore() ? in.natural() : 0);
       case 1 -> {
         long version = in.natural();
         yield in.hasMore()
-            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed())
+            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag())
             : new Have(version);
       }
       case 2 -> new News(Delta.read(in));
-      case 3 -> new Pull(in.natural());
+      case 3 -> new Pull(in.natural(), in.hasMore() && in.flag());
       case 4 ->
           new Request(
               in.text(),
@@ -77,6 +90,9 @@ sealed interface Message {
               in.natural(),
               in.flag() ? Optional.of(Proposal.read(in)) : Optional.empty());
       case 5 -> new Reply(in.fixed(), Forms.readOutcome(in), Delta.read(in));
+      case 6 -> new Offer(in.fixed(), in.signed(), in.natural(), in.index());
+      case 7 -> new PullPage(in.fixed(), in.index());
+      case 8 -> new Page(in.fixed(), in.index(), Delta.read(in));
       default -> throw new In.Malformed("not a catalog message");
     };
   }

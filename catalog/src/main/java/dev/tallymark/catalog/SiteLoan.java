@@ -16,8 +16,10 @@ final class SiteLoan {
 
   private final Host host;
   private final Copy copy;
+ private final Offers offers;
 
-  SiteLoan(Host host, Copy copy) {
+  SiteLoan(Host host, Copy copy, Offers offers) {
+ this.offers = offers;
     this.host = host;
     this.copy = copy;
     askLater();
@@ -25,12 +27,16 @@ final class SiteLoan {
 
   void receive(String from, Message message) {
     switch (message) {
-      case Message.Pull _ when copy.version() > 0 && isOfThisSite(from) ->
-          send(from, new Message.News(copy.whole()));
-      case Message.News(Delta delta) when copy.version() == 0 && isOfThisSite(from) ->
+      case Message.Pull pull when copy.version() > 0 && isOfThisSite(from) ->
+          send(from, offers.answer(pull));
+      case Message.News(Delta delta) when borrowsFrom(from) ->
           copy.learn(delta);
       default -> {}
     }
+  }
+
+  boolean borrowsFrom(String node) {
+    return copy.version() == 0 && isOfThisSite(node);
   }
 
   private void askLater() {
@@ -41,7 +47,7 @@ final class SiteLoan {
 
   private void ask() {
     if (copy.version() == 0) {
-      others(copy.fleet()).forEach(node -> send(node, new Message.Pull(0)));
+      others(copy.fleet()).forEach(node -> send(node, new Message.Pull(0, true)));
       askLater();
     }
   }

@@ -86,7 +86,7 @@ final class SourceItems {
             (number, source) -> {
               String item = item(name, number);
               if (delta.isWhole() || heldSince.getOrDefault(item, Long.MAX_VALUE) > version) {
-                items.put(item, source.getBytes(UTF_8));
+                items.put(item, Delta.sharing(delta.items().get(item), source.getBytes(UTF_8)));
               }
             });
       }

@@ -50,6 +50,7 @@ final class Voter implements Transport {
   private final Host host;
   private final Copy copy;
   private final Survey survey;
+ private final Herald herald;
   private final Catalog catalog;
   private final Turns turns;
   private final Store store;
@@ -65,7 +66,8 @@ final class Voter implements Transport {
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Copy copy, Survey survey, Catalog catalog) {
+  Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog) {
+ this.herald = herald;
     this.survey = survey;
     this.catalog = catalog;
     this.host = host;
@@ -165,7 +167,9 @@ final class Voter implements Transport {
   }
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-    var reply = new Message.Reply(request.id(), outcome, newsFor(request));
+    long newest = Math.max(copy.version(), committed.version());
+    Delta news = herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
+    var reply = new Message.Reply(request.id(), outcome, news);
     host.network().send(request.origin(), Topic.CATALOG, reply.encode());
   }
 

@@ -348,6 +348,11 @@ public final class DepotNode implements Depot {
       calls.answer(id, Response.decode(result));
     }
 
+    @Override
+    public boolean lacksLedger() {
+      return cipher.isPresent() && !disclosure.hasLedger();
+    }
+
     /** Only an admitted depot writes, so entries prove it to a node whose catalog is behind. */
     private boolean admitted() {
       return log.length() > 0 || listed().joinedAt().isPresent();

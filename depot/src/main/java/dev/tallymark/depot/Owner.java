@@ -140,6 +140,7 @@ final class Owner {
 
   void logCommitted() {
     pause.report();
+    reaper.logCommitted();
   }
 
   boolean holdsFeeds() {

@@ -26,7 +26,8 @@ public final class CatalogDecoders {
     switch (Message.decode(body)) {
       case Message.News news -> news.delta().over(fleet);
       case Message.Reply reply -> reply.delta().over(fleet);
-      default -> {}
+      case Message.Page page -> page.part().over(fleet);
+ default -> {}
     }
   }
 }

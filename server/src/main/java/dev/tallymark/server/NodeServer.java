@@ -120,7 +120,7 @@ final class NodeServer {
       var probe = new HealthProbe(loop, config, tls);
       Api.addWriteOff(routes, supervisor, access, probe);
       // Unlike a site's two members, tally nodes cannot go back to stores that they have set aside.
-      supervisor.keepUnreadableStoreWhile(() -> probe.anyHasDeviceErrors(otherTallies()).await());
+      supervisor.keepUnreadableStoreWhile(() -> probe.mayHaveDeviceErrors(otherTallies()).await());
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
     }

@@ -1,4 +1,7 @@
 package dev.tallymark.simulator;
+import dev.tallymark.node.Health;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +93,20 @@ class LedgerTest {
     mend.run();
     fleet.settle();
     assertThat(fleet.member("d000-b").node().hasLedger()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void andItWaitsForTheLedgerBeforeItServes(String emptied) {
+    lose(5);
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);
+    fleet.member(emptied).wipe();
+    fleet.member(emptied).start();
+    fleet.world.after(1_000, mend);
+    var node = fleet.member(emptied);
+
+    assertThat(fleet.world.runUntil(() -> node.node().health() instanceof Health.Serving, 5_000)).isTrue();
+    assertThat(node.node().hasLedger()).isTrue();
   }
 
   @Test

@@ -270,7 +270,7 @@ class ManyTablesTest {
 
   /** A depot with a small heap runs out of it on such a message. */
   @Test
-  @KnownBug("the largest message")
+  
   void aDepotWithAnEmptyDiskIsSentALargeCatalogInPages() {
     var fleet = ScriptedFleet.withRealCatalog(1, 3);
     for (int i = 0; i < 12; i++) {
@@ -288,5 +288,6 @@ class ManyTablesTest {
     fleet.member("d000-b").start();
     fleet.world.run(10_000);
     assertThat(largest.get()).as("the largest message").isLessThan(2 << 20);
+    assertThat(fleet.catalogOf("d000-b").current().programs()).hasSize(12);
   }
 }

@@ -127,6 +127,30 @@ class RestoredSiteTest {
   }
 
   @Test
+  void machinesThatWereRolledBackWholeAcknowledgeNothingIfTheirLineIsUp() {
+    FakeDisk.Copy old = backUp();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    Runnable connect = fleet.world.network().cut(site("d000"), TALLIES);
+    fleet.world.after(1_000, connect);
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  @Test
+  void aSiteThatStartsWhileItIsCutOffRefusesNoCall() {
+    backUp();
+    fleet.world.network().cut(site("d000"), TALLIES);
+    site("d000").forEach(member -> fleet.member(member).powerCut());
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
+  }
+
+  @Test
   @KnownBug("replies of a site that was put back by hand")
   void disksThatWerePutBackWithNoRestoreAcknowledgeNothingEither() {
     FakeDisk.Copy old = backUp();

@@ -1,4 +1,5 @@
 package dev.tallymark.tally;
+import java.util.OptionalLong;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * Gives a twin back the programs that it alone has suspended, by copying the twin that still runs
  * them. No fact expires until then (I8). The twin goes on with its other programs and keeps its
  * checkpoint until the copy is whole, so a repair never makes their state less safe.
+ *
+ * <p>It does the same for a twin that refuses a receiver which the other twin serves. That receiver
+ * would never be whole again, and this twin would never trim its outbox.
  */
 final class TwinRepair {
   private static final Logger LOG = LoggerFactory.getLogger(TwinRepair.class);
@@ -30,6 +34,9 @@ final class TwinRepair {
 
   /** The program may well be suspended again, so each wait is twice the last, up to this. */
   private static final long LONGEST_WAIT_MILLIS = 3_600_000;
+
+  /** A receiver that is refused mostly gets a copy from a peer, and within this time. */
+  private static final long REFUSING_MILLIS = 60_000;
 
   private static final int WAITS_FOR_A_GOOD_TWIN = 3;
 
@@ -44,6 +51,7 @@ final class TwinRepair {
   private long waitMillis = FIRST_WAIT_MILLIS;
   private long wantedSince;
   private long lastCopyAt;
+ private OptionalLong refusingSince = OptionalLong.empty();
   private @Nullable Fetch fetch;
 
   /** {@code whenStaged} is to put the copy in the twin's place. */
@@ -57,7 +65,15 @@ final class TwinRepair {
   }
 
   /** To be called now and then, with the programs that the twin has suspended alone. */
-  void look(List<Long> programs, List<String> twins) {
+  void look(List<Long> programs, boolean refusesSomebody, List<String> twins) {
+    refusingSince = refusesSomebody ? OptionalLong.of(refusingSince.orElse(now())) : OptionalLong.empty();
+    if (programs.isEmpty() && hasRefusedForLong()) {
+      wanted = programs;
+      if (fetch == null) {
+        search.ask(twins);
+      }
+      return;
+    }
     if (programs.isEmpty()) {
       stop();
       return;
@@ -102,7 +118,14 @@ final class TwinRepair {
     if (offer.good() && !runElsewhere.isEmpty()) {
       LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
       fetch = new Fetch(host, shard, from, patience, new Stager());
+    } else if (offer.good() && offer.servesAll() && hasRefusedForLong()) {
+      LOG.warn("{} refuses a receiver that {} serves: copying that twin", shard, from);
+      fetch = new Fetch(host, shard, from, patience, new Stager());
     }
+  }
+
+  private boolean hasRefusedForLong() {
+    return now() - refusingSince.orElse(now()) >= Math.max(REFUSING_MILLIS, waitMillis);
   }
 
   Optional<Fetch> fetch() {
@@ -134,8 +157,7 @@ final class TwinRepair {
         LOG.warn("the disk has no room for a copy of {}", shard);
         lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
-        search.restart();
-        stop();
+        search.restart(); refusingSince = OptionalLong.empty(); stop();
         return false;
       }
       store.stage(piece);
@@ -145,8 +167,7 @@ final class TwinRepair {
     @Override
     public void ended(boolean whole) {
       String lender = requireNonNull(fetch).lender();
-      fetch = null;
-      wanted = List.of();
+      fetch = null; wanted = List.of(); refusingSince = OptionalLong.empty();
       search.restart();
       if (whole) {
         lastCopyAt = now();

@@ -139,8 +139,9 @@ final class Feed {
 
   /** Asks the twins what they have saved. The listener is told now, and as they answer. */
   void inquire(Consumer<Tenants.Report> listener) {
-    boolean current = following.equals(OptionalLong.of(catalog.version()));
-    tenants = current && parts().isReady() ? new Tenants(links.values(), parts(), listener) : null;
+    // The news that lets facts expire has mostly just come, and the turn for it is still due.
+    followCatalog();
+    tenants = parts().isReady() ? new Tenants(links.values(), parts(), listener) : null;
     Optional.ofNullable(tenants).ifPresent(Tenants::report);
   }
 
@@ -198,8 +199,7 @@ final class Feed {
     }
   }
 
-  private void turn() {
-
+  private void followCatalog() {
     if (!following.equals(OptionalLong.of(catalog.version()))) {
       Fleet fleet = catalog.inLane(lane);
       following = OptionalLong.of(fleet.version());
@@ -216,7 +216,11 @@ final class Feed {
             }
           });
     }
-    parts().dispatcher().yieldToFlows(flowsAreBusy);
+    }
+
+ private void turn() {
+ followCatalog();
+ parts().dispatcher().yieldToFlows(flowsAreBusy);
     if (flowsAreBusy) {
       parts().works().filters().putOff();
     }

@@ -36,7 +36,7 @@ final class Follow extends Session {
             self.standing().term(),
             self.claim(),
             self.oldCopies.lacking(),
-            self.isRestored());
+            self.isRestored(), self.hasJustStarted());
   }
 
   Message.Invitation invitation() {
@@ -80,13 +80,12 @@ final class Follow extends Session {
         new CatchUp(
             this,
             claim.end(),
-            () -> {
+            onceLedgerIsCopied(() -> {
               self.log.truncate(claim.end().position());
               Standing synced = self.standing().syncedIn(claim.synced());
               self.save(self.isMember() ? synced : synced.fence());
               self.markRestored(false);
-              afterSync(this::finishAdopting);
-            });
+              afterSync(this::finishAdopting); }));
     catchUp.proceed();
   }
 

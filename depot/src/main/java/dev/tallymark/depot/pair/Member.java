@@ -25,6 +25,9 @@ public final class Member {
     void called(String from, long id, byte[] request);
 
     void answered(long id, byte[] result);
+
+    /** Whether values may have been disclosed that this node's ledger does not count yet. */
+    boolean lacksLedger();
   }
 
   private static final long FAST_TICK_MILLIS = 200;
@@ -48,7 +51,7 @@ public final class Member {
 
   public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
     this.listener = listener;
-    self = new Self(host, catalog, site, log);
+    self = new Self(host, catalog, site, log, listener::lacksLedger);
     peers = new Peers(host);
     peers.follow(site, self.pair());
     outOfStep = new Silence(host.clock());
@@ -141,7 +144,7 @@ public final class Member {
     } else if (self.oldCopies.lacking().isPresent()) {
       return Optional.of(
           OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
-    } else if (restoreCheck().isPresent()) {
+    } else if (restoreCheck().filter(RestoreCheck::needsEveryTwin).isPresent()) {
       return Optional.of(
           "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing"
               .formatted(restoreCheck().get().awaited()));
@@ -432,7 +435,8 @@ public final class Member {
 
     void adopted() {
       lost = null;
-      mending.reconciled();
+ self.reconciled();
+ mending.reconciled();
       failover.reconciled();
     }
 

@@ -40,6 +40,7 @@ sealed interface Message {
    *
    * @param lacking a committed point that the sender's log does not pass through
    * @param restored its log may be an old copy, which the tally nodes have yet to confirm
+   * @param justStarted its process has not been in step with a partner yet
    */
   record State(
       Invitation invitation,
@@ -47,7 +48,7 @@ sealed interface Message {
       long term,
       Claim claim,
       Optional<LogPoint> lacking,
-      boolean restored)
+      boolean restored, boolean justStarted)
       implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */

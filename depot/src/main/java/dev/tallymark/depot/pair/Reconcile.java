@@ -56,7 +56,7 @@ final class Reconcile extends Session {
     return !self.pair().has(peer);
   }
 
-  /** Present while a restored log waits for the word of the tally nodes. */
+  /** Present while a log that may be old waits for the word of the tally nodes. */
   Optional<RestoreCheck> restoreCheck() {
     return Optional.ofNullable(restoreCheck);
   }
@@ -123,22 +123,16 @@ final class Reconcile extends Session {
     Point target = creating ? self.log.end() : best.end();
     term = 1 + Math.max(self.pair().termZero(), Math.max(self.standing().term(), state.term()));
     self.save(self.standing().entering(term));
-    catchUp =
-        new CatchUp(
-            this,
-            target,
-            () -> {
+    // Machines that were both rolled back whole bear no mark, but both have then just started.
+    boolean maybeOld = best.registered() && self.hasJustStarted() && state.justStarted();
+    catchUp = new CatchUp( this, target, onceLedgerIsCopied(() -> {
               self.log.truncate(target.position());
               // The term is on this disk before the other claims it, so it is never drawn twice.
-              afterSync(vouchedFor ? this::offer : this::checkRestoredLog);
-            });
+              afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor)); }));
     catchUp.proceed();
   }
 
-  private void checkRestoredLog() {
-    restoreCheck =
-        new RestoreCheck(
-            this,
+  private void checkLog(boolean restored) { restoreCheck = new RestoreCheck( this, restored,
             lacking -> {
               restoreCheck = null;
               if (lacking.isEmpty()) {

@@ -23,11 +23,19 @@ import java.util.function.Consumer;
  * <p>A twin opens a flow by naming every point of the log that it knows. So the owner has each twin
  * open one, and serves none of them. The log passes once no twin, and no close that the catalog
  * holds, has named a point that it lacks.
+ *
+ * <p>A log that bears no mark is checked too when both members have just started. But such a site
+ * must serve while it is cut off, so it goes by the twins that answer within a moment.
  */
 final class RestoreCheck {
   private record Twin(Route route, String node) {}
 
+  /** How long a log with no mark waits for the first twin. */
+  private static final long BRIEF_MILLIS = 1_400;
+
   private final Session session;
+  private final boolean needsEveryTwin;
+  private long waitedMillis;
   private final Self self;
 
   /** Is given the point that the log lacks, if there is one. */
@@ -41,17 +49,22 @@ final class RestoreCheck {
   private boolean asking;
   private boolean finished;
 
-  RestoreCheck(Session session, Consumer<Optional<LogPoint>> done) {
+  RestoreCheck(Session session, boolean needsEveryTwin, Consumer<Optional<LogPoint>> done) {
+ this.needsEveryTwin = needsEveryTwin;
     this.session = session;
     this.done = done;
     self = session.self;
   }
 
-  void ask() {
+  boolean needsEveryTwin() {
+ return needsEveryTwin;
+}
+
+ void ask() {
     if (finished) {
       return;
     }
-    if (!catalogIsFresh && !asking) {
+    if (needsEveryTwin && !catalogIsFresh && !asking) {
       asking = true;
       self.catalog.refresh(
           fresh -> {
@@ -62,7 +75,12 @@ final class RestoreCheck {
     List<Twin> unheard = unheard();
     Optional<LogPoint> lacking =
         self.site().status().closedAhead().map(ClosedAhead::end).filter(self.oldCopies::isLacking);
-    if (lacking.isPresent() || (catalogIsFresh && unheard.isEmpty())) {
+    boolean passes =
+        needsEveryTwin
+            ? catalogIsFresh && unheard.isEmpty()
+            : unheard.isEmpty() || !agreed.isEmpty() || waitedMillis >= BRIEF_MILLIS;
+    waitedMillis += Session.RESEND_MILLIS;
+    if (lacking.isPresent() || passes) {
       finish(lacking);
     } else {
       unheard.forEach(twin -> say(twin, new Forward.Hello(self.site().epoch())));
@@ -83,6 +101,9 @@ final class RestoreCheck {
           .filter(point -> point.position() > 0 && self.oldCopies.isLacking(point))
           .findFirst()
           .ifPresentOrElse(point -> finish(Optional.of(point)), () -> agreed.add(twin));
+      if (!finished && !needsEveryTwin && unheard().isEmpty()) {
+        finish(Optional.empty());
+      }
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.tallymark.depot.pair;
+import java.util.function.BooleanSupplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +20,9 @@ final class Self {
   /** Present while its log is one that was restored, and that no pair has gone on from. */
   static final byte[] RESTORED = Space.PAIR.key().octet(1).toBytes();
 
+  /** The ledger is asked for every second. If it still does not come, facts matter more. */
+  private static final long LEDGER_PATIENCE_MILLIS = 2_500;
+
   final Host host;
   final Catalog catalog;
   final String depot;
@@ -27,11 +31,15 @@ final class Self {
   final OldCopyGuard oldCopies = new OldCopyGuard(this);
   final long incarnation;
 
-  private Standing standing;
+  private final BooleanSupplier lacksLedger;
+ private Standing standing;
   private long attempts;
   private boolean restored;
+ private boolean justStarted = true;
+ private long ledgerDue = Long.MAX_VALUE;
 
-  Self(Host host, Catalog catalog, Site site, Log log) {
+  Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
+ this.lacksLedger = lacksLedger;
     this.host = host;
     this.catalog = catalog;
     this.log = log;
@@ -90,6 +98,25 @@ final class Self {
       standing = next;
       next.save(host.disk());
     }
+  }
+
+  boolean hasJustStarted() {
+    return justStarted;
+  }
+
+  void reconciled() {
+    justStarted = false;
+  }
+
+  /**
+   * Whether it is a member whose disk is being filled, and has not got the site's ledger yet. */
+  boolean awaitsLedger() {
+    if (!isMember() || !standing.registered() || standing.synced() > 0 || !lacksLedger.getAsBoolean()) {
+      return false;
+    }
+    long now = host.clock().steadyMillis();
+    ledgerDue = Math.min(ledgerDue, now + LEDGER_PATIENCE_MILLIS);
+    return now < ledgerDue;
   }
 
   boolean isRestored() {

@@ -8,7 +8,9 @@ abstract sealed class Session permits Reconcile, Lead, Follow, Warm {
   /** How long to wait for an answer before asking again. */
   static final long RESEND_MILLIS = 200;
 
-  final Self self;
+  private static final long LEDGER_MILLIS = 20;
+
+ final Self self;
   final String peer;
   long name;
   private boolean ended;
@@ -43,6 +45,17 @@ abstract sealed class Session permits Reconcile, Lead, Follow, Warm {
 
   final void afterSync(Runnable task) {
     self.host.disk().sync(unlessEnded(task));
+  }
+
+  /** A member on an empty disk is not whole, and lets nothing be acknowledged, before that. */
+  final Runnable onceLedgerIsCopied(Runnable task) {
+    return () -> {
+      if (self.awaitsLedger()) {
+        after(LEDGER_MILLIS, onceLedgerIsCopied(task));
+      } else {
+        task.run();
+      }
+    };
   }
 
   private Runnable unlessEnded(Runnable task) {

@@ -30,9 +30,7 @@ final class Wire {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
         point(m.lacking(), out);
-        if (m.restored()) {
-          out.flag(true);
-        }
+        out.flag(m.restored()).flag(m.justStarted());
       }
       case Message.Want m -> m.from().write(out.octet(13).fixed(m.log()).flag(m.entries()));
       case Message.Offer m -> {
@@ -93,8 +91,7 @@ final class Wire {
               in.fixed(),
               in.natural(),
               Claim.read(in),
-              point(in),
-              in.hasMore() && in.flag());
+              point(in), in.hasMore() && in.flag(), in.hasMore() && in.flag());
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
       case 5 -> new Message.Answer(in.fixed(), in.rest());

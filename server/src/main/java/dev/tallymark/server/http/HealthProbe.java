@@ -30,10 +30,15 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
     return any(nodes, (node, health) -> health.path("name").asString("").equals(node.name()));
   }
 
-  /** Whether one of them says that its device fails calls. */
-  public Future<Boolean> anyHasDeviceErrors(List<String> nodes) {
-    return any(
+  /**
+   * Whether their stores may be failing too: one says that its device fails calls, or none of them
+   * answers, as when the storage that they share keeps them from starting.
+   */
+  public Future<Boolean> mayHaveDeviceErrors(List<String> nodes) {
+    Future<Boolean> named = any(
         nodes, (_, health) -> health.path("detail").asString("").contains(Store.DEVICE_ERROR));
+    Future<Boolean> answers = any(nodes, (_, _) -> true);
+    return Future.all(named, answers).map(_ -> named.result() || (!nodes.isEmpty() && !answers.result()));
   }
 
   private Future<Boolean> any(List<String> nodes, BiPredicate<Endpoint, JsonNode> test) {

@@ -314,6 +314,11 @@ public final class Twin {
         .toList();
   }
 
+  /** Whether some receiver cannot be served, since it lacks what an outbox has trimmed. */
+  public boolean refusesSomebody() {
+    return outboxes.all().anyMatch(Outbox::refusesSomebody);
+  }
+
   /** False while a write-off has not chosen this twin's state. */
   public boolean isSettled() {
     return fence.isSettled();

@@ -1,0 +1,76 @@
+package dev.tallymark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.TestPorts;
+import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.NodeChanges;
+import dev.tallymark.server.config.Tokens;
+import dev.tallymark.server.host.Store;
+import dev.tallymark.server.wire.Loop;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a tally node learns of the others before it gives up a store that it cannot read (D1). */
+class HealthProbeTest {
+  private static final String HOST = "127.0.0.1";
+  private static final List<String> OTHERS = List.of("t1", "t2");
+
+  private final Loop loop = new Loop(Loop.threads(1));
+  private final List<Endpoint> nodes =
+      OTHERS.stream()
+          .map(name -> Endpoint.on(HOST, name, Optional.empty(), _ -> TestPorts.next()))
+          .toList();
+  private final HealthProbe probe =
+      new HealthProbe(
+          loop,
+          new FleetConfig(
+              "secret",
+              OptionalLong.empty(),
+              Tokens.create(List.of()),
+              OTHERS,
+              List.of(OTHERS),
+              Optional.empty(),
+              nodes,
+              Retention.FOR_EVER,
+              Optional.empty(),
+              NodeChanges.NONE),
+          Optional.empty());
+
+  @AfterEach
+  void stop() {
+    loop.vertx().close().await();
+  }
+
+  @Test
+  void theirStoresMayBeFailingWhileNoneAnswersOrOneSaysSo() {
+    assertThat(probe.mayHaveDeviceErrors(List.of()).await()).isFalse();
+    assertThat(probe.mayHaveDeviceErrors(OTHERS).await()).as("while none answers").isTrue();
+
+    answer(nodes.getFirst(), "it is copying");
+    // A busy machine can miss the probe's time, and the node then asks again too.
+    for (int tries = 0; probe.mayHaveDeviceErrors(OTHERS).await(); tries++) {
+      assertThat(tries).isLessThan(30);
+    }
+
+    answer(nodes.getLast(), Store.DEVICE_ERROR);
+    for (int tries = 0; !probe.mayHaveDeviceErrors(OTHERS).await(); tries++) {
+      assertThat(tries).isLessThan(30);
+    }
+  }
+
+  private void answer(Endpoint node, String detail) {
+    loop.vertx()
+        .createHttpServer()
+        .requestHandler(
+            request ->
+                request.response().setStatusCode(503).end("{\"detail\": \"" + detail + "\"}"))
+        .listen(node.httpPort(), HOST)
+        .await();
+  }
+}
