@@ -115,11 +115,12 @@ final class TwinRepair {
             : wanted.stream()
                 .filter(Holdings.decode(offer.summary()).programs()::contains)
                 .toList();
-    if (offer.good() && !runElsewhere.isEmpty()) {
-      LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
-      fetch = new Fetch(host, shard, from, patience, new Stager());
-    } else if (offer.good() && offer.servesAll() && hasRefusedForLong()) {
-      LOG.warn("{} refuses a receiver that {} serves: copying that twin", shard, from);
+    if (offer.good() && (!runElsewhere.isEmpty() || (offer.servesAll() && hasRefusedForLong()))) {
+      if (runElsewhere.isEmpty()) {
+        LOG.warn("{} refuses a receiver that {} serves: copying that twin", shard, from);
+      } else {
+        LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
+      }
       fetch = new Fetch(host, shard, from, patience, new Stager());
     }
   }

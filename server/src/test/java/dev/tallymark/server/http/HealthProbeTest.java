@@ -24,7 +24,7 @@ class HealthProbeTest {
   private final Loop loop = new Loop(Loop.threads(1));
   private final List<Endpoint> nodes =
       OTHERS.stream()
-          .map(name -> Endpoint.on(HOST, name, Optional.empty(), _ -> TestPorts.next()))
+          .map(name -> Endpoint.on(HOST, name, Optional.empty(), _ -> TestPorts.claim()))
           .toList();
   private final HealthProbe probe =
       new HealthProbe(
