@@ -95,10 +95,13 @@ class LedgerTest {
     assertThat(fleet.member("d000-b").node().hasLedger()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"d000-a", "d000-b"})
-  void andItWaitsForTheLedgerBeforeItServes(String emptied) {
+  @Test
+  void andItWaitsForTheLedgerBeforeItServes() {
     lose(5);
+    ScriptedFleet.site("d000").forEach(this::refillWhileTheLedgerIsLate);
+  }
+
+  private void refillWhileTheLedgerIsLate(String emptied) {
     Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);
     fleet.member(emptied).wipe();
     fleet.member(emptied).start();

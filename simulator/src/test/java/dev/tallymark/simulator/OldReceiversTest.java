@@ -1,4 +1,5 @@
 package dev.tallymark.simulator;
+import org.junit.jupiter.api.Test;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,10 +20,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OldReceiversTest {
   private static final long START = 480 * HOUR;
 
-  // Which shard counts depends on a hash, so each takes both parts.
-  @ParameterizedTest
-  @CsvSource({"t0, t1, t3", "t2, t3, t1"})
-  void theTwinThatRefusesThemCopiesTheOther(String first, String second, String away) {
+  @Test
+  void theTwinThatRefusesThemCopiesTheOther() {
+    // Which shard counts depends on a hash, so each takes both parts.
+    putBackWhileAway("t0", "t1", "t3");
+    putBackWhileAway("t2", "t3", "t1");
+  }
+
+  private static void putBackWhileAway(String first, String second, String away) {
     var fleet = new ScriptedFleet(2, 4, 2);
     Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(240 * HOUR), OptionalLong.empty()));

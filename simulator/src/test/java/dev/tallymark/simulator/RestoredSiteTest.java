@@ -141,6 +141,21 @@ class RestoredSiteTest {
   }
 
   @Test
+  void andTheyStopOnceALineThatWasDownIsBack() {
+    FakeDisk.Copy old = backUp();
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+    Runnable connect = fleet.world.network().cut(site("d000"), TALLIES);
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(5_000);
+    connect.run();
+    fleet.world.run(15_000);
+
+    assertThat(health("d000-a")).asString().contains("old copy");
+  }
+
+  @Test
   void aSiteThatStartsWhileItIsCutOffRefusesNoCall() {
     backUp();
     fleet.world.network().cut(site("d000"), TALLIES);
