@@ -267,4 +267,12 @@ public interface Tally {
   default boolean isKnownToBeRemoved(Deployment program) {
     return false;
   }
+
+  /**
+   * For a node with no quorum. Calls back once, and says whether it is sure that no other program
+   * has taken this one's name.
+   */
+  default void checkName(Deployment program, Consumer<Boolean> done) {
+    done.accept(!isKnownToBeRemoved(program));
+  }
 }
