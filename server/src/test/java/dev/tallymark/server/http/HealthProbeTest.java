@@ -11,6 +11,7 @@ import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.host.Store;
 import dev.tallymark.server.wire.Loop;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
@@ -39,7 +40,7 @@ class HealthProbeTest {
               nodes,
               Retention.FOR_EVER,
               Optional.empty(),
-              NodeChanges.NONE),
+              new NodeChanges(Map.of(), List.of(), List.of())),
           Optional.empty());
 
   @AfterEach
