@@ -20,12 +20,10 @@ public final class Inputs {
 
   public static Genesis genesis(FleetDir dir, FleetConfig config) throws IOException {
     Schema schema = schema(dir.schemaFile());
+    Map<String, List<byte[]>> statics = foundingStatics(schema, dir);
+    FoundingDigests.require(dir, schema, statics);
     return new Genesis(
-        schema,
-        statics(schema, dir.statics()),
-        config.closeAllowanceMillis(),
-        config.founding(),
-        dir.quotas());
+        schema, statics, config.closeAllowanceMillis(), config.founding(), dir.quotas());
   }
 
   /** As one node has it: a depot may be left to be closed by its clients, whatever the clock. */
@@ -64,6 +62,16 @@ public final class Inputs {
           file + " declares no `.stream`, so the depots would have nothing to hold.");
     }
     return schema;
+  }
+
+  static Map<String, List<byte[]>> foundingStatics(Schema schema, FleetDir dir) throws IOException {
+    try {
+      return schema.statics().isEmpty()
+          ? Map.of()
+          : FactFiles.foundingStatics(dir.statics(), schema);
+    } catch (FactFiles.Malformed e) {
+      throw new BadConfig(String.valueOf(e.getMessage()));
+    }
   }
 
   /** A relation with no file is empty. */
