@@ -30,9 +30,9 @@ public final class Catalogs {
   public static Catalog member(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var offers = new Offers(host, copy, OFFERED_BYTES);
- var fetch = new PageFetch(host, copy);
- var follower = new Follower(host, copy, offers);
- RestoredBackup.mergeIfAny(host, copy, follower);
+    var fetch = new PageFetch(host, copy);
+    var follower = new Follower(host, copy, offers);
+    RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy, offers);
     var survey = new Survey(host, copy, herald);
@@ -96,7 +96,11 @@ public final class Catalogs {
         .listen(
             Topic.CATALOG,
             (from, body) -> {
-              Message message = fetch.assemble(from, Message.decode(body), node -> copy.isTally(node) || loan.borrowsFrom(node));
+              Message message =
+                  fetch.assemble(
+                      from,
+                      Message.decode(body),
+                      node -> copy.isTally(node) || loan.borrowsFrom(node));
               if (message instanceof Message.PullPage pull) {
                 offers.send(from, pull);
               }

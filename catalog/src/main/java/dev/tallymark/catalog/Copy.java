@@ -1,5 +1,4 @@
 package dev.tallymark.catalog;
-import java.util.SortedMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +16,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -106,7 +106,11 @@ final class Copy {
   Message.Have have(long theirs) {
     List<VersionGap> gaps = fleet.membership().gaps();
     return new Message.Have(
-        version(), gaps.isEmpty() ? 0 : gaps.getLast().reign(), refusedIds, addedIn(), isOfADepot() && version() < theirs);
+        version(),
+        gaps.isEmpty() ? 0 : gaps.getLast().reign(),
+        refusedIds,
+        addedIn(),
+        isOfADepot() && version() < theirs);
   }
 
   private long addedIn() {

@@ -1,7 +1,4 @@
 package dev.tallymark.catalog;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.Arrays;
 
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
@@ -19,6 +16,8 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a fleet to version {@code to} from any version since {@code from}: it has the last value of
@@ -106,7 +106,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     changed.replaceAll(
         (item, value) ->
             item.charAt(0) == PROGRAM && value.length > 0
-                ? sharing(value, Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write))
+                ? sharing(
+                    value,
+                    Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write))
                 : value);
     return new Delta(from, to, changed);
   }

@@ -32,7 +32,7 @@ final class Follower implements Catalog {
 
   private final Host host;
   private final Copy copy;
- private final Offers offers;
+  private final Offers offers;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -47,7 +47,7 @@ final class Follower implements Catalog {
   private boolean syncDue;
 
   Follower(Host host, Copy copy, Offers offers) {
- this.offers = offers;
+    this.offers = offers;
     this.host = host;
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
@@ -141,7 +141,8 @@ final class Follower implements Catalog {
     switch (message) {
       case Message.Notice(long version) -> say(from, copy.have(version));
       case Message.News(Delta delta) -> {
-        copy.learn(delta); say(from, copy.have(delta.to()));
+        copy.learn(delta);
+        say(from, copy.have(delta.to()));
       }
       case Message.Pull pull -> send(from, offers.answer(pull));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
@@ -151,7 +152,11 @@ final class Follower implements Catalog {
           finish(id, outcome);
         }
       }
-      case Message.Have _, Message.Request _, Message.Offer _, Message.PullPage _, Message.Page _ -> {}
+      case Message.Have _,
+          Message.Request _,
+          Message.Offer _,
+          Message.PullPage _,
+          Message.Page _ -> {}
     }
   }
 

@@ -1,6 +1,4 @@
 package dev.tallymark.catalog;
-import java.util.function.Supplier;
-import java.util.TreeMap;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -11,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Brings every node up to this tally node's version, and is silent once they are. Each node has one
@@ -37,7 +37,7 @@ final class Herald {
     private long offered = UNHEARD;
     private long due = NEVER;
     private int unanswered;
- private boolean takesPages;
+    private boolean takesPages;
 
     Hearer(int turn) {
       this.turn = turn;
@@ -51,7 +51,7 @@ final class Herald {
 
   private final Host host;
   private final Copy copy;
- private final Offers offers;
+  private final Offers offers;
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
   private Map<String, Site> sitesKnown = Map.of();
   private List<String> talliesKnown = List.of();
@@ -59,7 +59,7 @@ final class Herald {
   private long nextRound = NEVER;
 
   Herald(Host host, Copy copy, Offers offers) {
- this.offers = offers;
+    this.offers = offers;
     this.host = host;
     this.copy = copy;
     lastRound = now() - ROUND_MILLIS;
@@ -101,7 +101,7 @@ final class Herald {
     Hearer hearer = audience.get(from);
     if (hearer != null) {
       hearer.has = version;
- hearer.takesPages = have.takesPages() || (hearer.takesPages && version >= hearer.offered);
+      hearer.takesPages = have.takesPages() || (hearer.takesPages && version >= hearer.offered);
       hearer.unanswered = 0;
       hearer.due = NEVER;
       if (version < copy.version()) {
@@ -178,7 +178,8 @@ final class Herald {
         byte[] body =
             hearer.isSentNews()
                 ? news.computeIfAbsent(
-                    new Need(hearer.has, isTally, hearer.takesPages && !isTally), need -> newsFor(node, need).encode())
+                    new Need(hearer.has, isTally, hearer.takesPages && !isTally),
+                    need -> newsFor(node, need).encode())
                 : new Message.Notice(copy.version()).encode();
         host.network().send(node, Topic.CATALOG, body);
         hearer.offered = copy.version();

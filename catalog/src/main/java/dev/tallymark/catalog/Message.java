@@ -17,9 +17,11 @@ sealed interface Message {
    * @param history the reign of the last gap in its copy's versions, or 0
    * @param refusedIds the runs for whose sake it has refused news
    * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
-   * @param takesPages whether it understands an {@link Offer}. Only a depot says so, and not when it is up to date.
+   * @param takesPages whether it understands an {@link Offer}. Only a depot says so, and not when
+   *     it is up to date.
    */
-  record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) implements Message {
+  record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages)
+      implements Message {
     Have(long version) {
       this(version, 0, List.of(), 0, false);
     }
@@ -49,18 +51,25 @@ sealed interface Message {
     var out = new Out();
     switch (this) {
       case Notice(long version) -> out.octet(0).natural(version);
-      case Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) -> {
+      case Have(
+              long version,
+              long history,
+              List<Long> refusedIds,
+              long addedIn,
+              boolean takesPages) -> {
         out.octet(1).natural(version);
         if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || takesPages) {
           out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
- out.flag(takesPages);
+          out.flag(takesPages);
         }
       }
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version, boolean takesPages) -> out.octet(3).natural(version).flag(takesPages);
-      case Offer(long name, long from, long to, int pages) -> out.octet(6).fixed(name).signed(from).natural(to).natural(pages);
+      case Offer(long name, long from, long to, int pages) ->
+          out.octet(6).fixed(name).signed(from).natural(to).natural(pages);
       case PullPage(long name, int number) -> out.octet(7).fixed(name).natural(number);
-      case Page(long name, int number, Delta part) -> part.write(out.octet(8).fixed(name).natural(number));
+      case Page(long name, int number, Delta part) ->
+          part.write(out.octet(8).fixed(name).natural(number));
       case Request(String origin, long id, long version, var proposal) -> {
         out.octet(4).text(origin).fixed(id).natural(version).flag(proposal.isPresent());
         proposal.ifPresent(present -> present.write(out));
@@ -78,7 +87,8 @@ sealed interface Message {
       case 1 -> {
         long version = in.natural();
         yield in.hasMore()
-            ? new Have(version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag())
+            ? new Have(
+                version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag())
             : new Have(version);
       }
       case 2 -> new News(Delta.read(in));

@@ -16,10 +16,10 @@ final class SiteLoan {
 
   private final Host host;
   private final Copy copy;
- private final Offers offers;
+  private final Offers offers;
 
   SiteLoan(Host host, Copy copy, Offers offers) {
- this.offers = offers;
+    this.offers = offers;
     this.host = host;
     this.copy = copy;
     askLater();
@@ -29,8 +29,7 @@ final class SiteLoan {
     switch (message) {
       case Message.Pull pull when copy.version() > 0 && isOfThisSite(from) ->
           send(from, offers.answer(pull));
-      case Message.News(Delta delta) when borrowsFrom(from) ->
-          copy.learn(delta);
+      case Message.News(Delta delta) when borrowsFrom(from) -> copy.learn(delta);
       default -> {}
     }
   }

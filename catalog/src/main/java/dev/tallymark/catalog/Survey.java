@@ -153,7 +153,8 @@ final class Survey {
 
   private void pull(String node) {
     asked.add(node);
-    host.network().send(node, Topic.CATALOG, new Message.Pull(copy.version(), !copy.isTally(node)).encode());
+    host.network()
+        .send(node, Topic.CATALOG, new Message.Pull(copy.version(), !copy.isTally(node)).encode());
   }
 
   private boolean halfOfTheSitesHeard() {

@@ -50,7 +50,7 @@ final class Voter implements Transport {
   private final Host host;
   private final Copy copy;
   private final Survey survey;
- private final Herald herald;
+  private final Herald herald;
   private final Catalog catalog;
   private final Turns turns;
   private final Store store;
@@ -67,7 +67,7 @@ final class Voter implements Transport {
   private Fleet committed;
 
   Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog) {
- this.herald = herald;
+    this.herald = herald;
     this.survey = survey;
     this.catalog = catalog;
     this.host = host;
@@ -168,7 +168,8 @@ final class Voter implements Transport {
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
     long newest = Math.max(copy.version(), committed.version());
-    Delta news = herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
+    Delta news =
+        herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
     var reply = new Message.Reply(request.id(), outcome, news);
     host.network().send(request.origin(), Topic.CATALOG, reply.encode());
   }

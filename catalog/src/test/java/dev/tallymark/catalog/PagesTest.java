@@ -131,7 +131,9 @@ class PagesTest {
   }
 
   private static Message decode(Envelope message) {
-    return message.topic() == Topic.CATALOG ? Message.decode(message.body()) : new Message.Notice(0);
+    return message.topic() == Topic.CATALOG
+        ? Message.decode(message.body())
+        : new Message.Notice(0);
   }
 
   private static void wipe(Machine<Catalog> node) {

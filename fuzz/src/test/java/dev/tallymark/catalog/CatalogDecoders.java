@@ -27,7 +27,7 @@ public final class CatalogDecoders {
       case Message.News news -> news.delta().over(fleet);
       case Message.Reply reply -> reply.delta().over(fleet);
       case Message.Page page -> page.part().over(fleet);
- default -> {}
+      default -> {}
     }
   }
 }

@@ -1,7 +1,4 @@
 package dev.tallymark.simulator;
-import dev.tallymark.node.Health;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,7 @@ import dev.tallymark.depot.disclose.LedgerMessage;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -108,7 +106,8 @@ class LedgerTest {
     fleet.world.after(1_000, mend);
     var node = fleet.member(emptied);
 
-    assertThat(fleet.world.runUntil(() -> node.node().health() instanceof Health.Serving, 5_000)).isTrue();
+    assertThat(fleet.world.runUntil(() -> node.node().health() instanceof Health.Serving, 5_000))
+        .isTrue();
     assertThat(node.node().hasLedger()).isTrue();
   }
 

@@ -270,7 +270,6 @@ class ManyTablesTest {
 
   /** A depot with a small heap runs out of it on such a message. */
   @Test
-  
   void aDepotWithAnEmptyDiskIsSentALargeCatalogInPages() {
     var fleet = ScriptedFleet.withRealCatalog(1, 3);
     for (int i = 0; i < 12; i++) {

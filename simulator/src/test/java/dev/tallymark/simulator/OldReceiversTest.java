@@ -1,5 +1,4 @@
 package dev.tallymark.simulator;
-import org.junit.jupiter.api.Test;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * Both twins of a shard go back to old disks once facts have expired. Of the twins that feed them,
@@ -53,7 +51,8 @@ class OldReceiversTest {
     fleet.tally(away).crash();
     fleet.close(START + 40 * HOUR, "d000", "d001");
     fleet.settle();
-    assertThat(fleet.answers(first, losses)).containsExactly(List.of("d000", 0L, 1L), List.of("d000", START, 64L));
+    assertThat(fleet.answers(first, losses))
+        .containsExactly(List.of("d000", 0L, 1L), List.of("d000", START, 64L));
   }
 
   private static void putBack(ScriptedFleet fleet, String node, FakeDisk.Copy old) {

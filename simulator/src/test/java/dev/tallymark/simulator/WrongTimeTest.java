@@ -83,7 +83,9 @@ class WrongTimeTest {
 
   @Test
   void norDoesAnyOtherPartOfAStepOfExpiry() {
-    fleet.deploy("missing", ScriptedFleet.example("missing")); retain(7 * DAY); for (int round = 1; round <= 8; round++) {
+    fleet.deploy("missing", ScriptedFleet.example("missing"));
+    retain(7 * DAY);
+    for (int round = 1; round <= 8; round++) {
       fleet.scan("P" + round, "d001", round * 10 * DAY - 9 * DAY, "arrive");
       fleet.world.run(25_000);
       long before = logStart("d001");
@@ -92,7 +94,7 @@ class WrongTimeTest {
         fleet.member(depot + "-a").call(node -> node.close(through, Depot.ALL_STREAMS, _ -> {}));
       }
       fleet.world.run(400);
- assertThat(logStart("d001")).as("the start of the log").isGreaterThan(before);
+      assertThat(logStart("d001")).as("the start of the log").isGreaterThan(before);
     }
   }
 

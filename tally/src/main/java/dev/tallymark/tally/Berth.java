@@ -146,7 +146,12 @@ final class Berth {
   void receive(String from, Note note) {
     switch (note) {
       case Note.Ask(long name) ->
-          new Note.Offer(name, fleet.version(), isGood(), store.holdings().orElse(new byte[0]), twin != null && !twin.refusesSomebody())
+          new Note.Offer(
+                  name,
+                  fleet.version(),
+                  isGood(),
+                  store.holdings().orElse(new byte[0]),
+                  twin != null && !twin.refusesSomebody())
               .send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
@@ -236,7 +241,10 @@ final class Berth {
       search.ask(fleet.tallies());
     }
     Losses.cures(fleet, lacks.lost()).forEach(propose);
-    repair.look(running.isSettled() ? running.suspendedAlone() : List.of(), running.isSettled() && running.refusesSomebody(), twins());
+    repair.look(
+        running.isSettled() ? running.suspendedAlone() : List.of(),
+        running.isSettled() && running.refusesSomebody(),
+        twins());
     List<Long> overdue = repair.takeOverdue();
     // A fresh evaluation would lack what a site that is written off had sent.
     if (fleet.sites().values().stream().noneMatch(Site::isWrittenOff)) {

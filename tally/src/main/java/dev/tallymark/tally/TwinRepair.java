@@ -1,5 +1,4 @@
 package dev.tallymark.tally;
-import java.util.OptionalLong;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.twin.DiskRoom;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,7 @@ final class TwinRepair {
   private long waitMillis = FIRST_WAIT_MILLIS;
   private long wantedSince;
   private long lastCopyAt;
- private OptionalLong refusingSince = OptionalLong.empty();
+  private OptionalLong refusingSince = OptionalLong.empty();
   private @Nullable Fetch fetch;
 
   /** {@code whenStaged} is to put the copy in the twin's place. */
@@ -66,7 +66,8 @@ final class TwinRepair {
 
   /** To be called now and then, with the programs that the twin has suspended alone. */
   void look(List<Long> programs, boolean refusesSomebody, List<String> twins) {
-    refusingSince = refusesSomebody ? OptionalLong.of(refusingSince.orElse(now())) : OptionalLong.empty();
+    refusingSince =
+        refusesSomebody ? OptionalLong.of(refusingSince.orElse(now())) : OptionalLong.empty();
     if (programs.isEmpty() && hasRefusedForLong()) {
       wanted = programs;
       if (fetch == null) {
@@ -119,7 +120,8 @@ final class TwinRepair {
       if (runElsewhere.isEmpty()) {
         LOG.warn("{} refuses a receiver that {} serves: copying that twin", shard, from);
       } else {
-        LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
+        LOG.warn(
+            "{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
       }
       fetch = new Fetch(host, shard, from, patience, new Stager());
     }
@@ -158,7 +160,9 @@ final class TwinRepair {
         LOG.warn("the disk has no room for a copy of {}", shard);
         lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
-        search.restart(); refusingSince = OptionalLong.empty(); stop();
+        search.restart();
+        refusingSince = OptionalLong.empty();
+        stop();
         return false;
       }
       store.stage(piece);
@@ -168,7 +172,9 @@ final class TwinRepair {
     @Override
     public void ended(boolean whole) {
       String lender = requireNonNull(fetch).lender();
-      fetch = null; wanted = List.of(); refusingSince = OptionalLong.empty();
+      fetch = null;
+      wanted = List.of();
+      refusingSince = OptionalLong.empty();
       search.restart();
       if (whole) {
         lastCopyAt = now();

@@ -216,11 +216,11 @@ final class Feed {
             }
           });
     }
-    }
+  }
 
- private void turn() {
- followCatalog();
- parts().dispatcher().yieldToFlows(flowsAreBusy);
+  private void turn() {
+    followCatalog();
+    parts().dispatcher().yieldToFlows(flowsAreBusy);
     if (flowsAreBusy) {
       parts().works().filters().putOff();
     }

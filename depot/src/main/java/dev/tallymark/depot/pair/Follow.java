@@ -36,7 +36,8 @@ final class Follow extends Session {
             self.standing().term(),
             self.claim(),
             self.oldCopies.lacking(),
-            self.isRestored(), self.hasJustStarted());
+            self.isRestored(),
+            self.hasJustStarted());
   }
 
   Message.Invitation invitation() {
@@ -80,12 +81,14 @@ final class Follow extends Session {
         new CatchUp(
             this,
             claim.end(),
-            onceLedgerIsCopied(() -> {
-              self.log.truncate(claim.end().position());
-              Standing synced = self.standing().syncedIn(claim.synced());
-              self.save(self.isMember() ? synced : synced.fence());
-              self.markRestored(false);
-              afterSync(this::finishAdopting); }));
+            onceLedgerIsCopied(
+                () -> {
+                  self.log.truncate(claim.end().position());
+                  Standing synced = self.standing().syncedIn(claim.synced());
+                  self.save(self.isMember() ? synced : synced.fence());
+                  self.markRestored(false);
+                  afterSync(this::finishAdopting);
+                }));
     catchUp.proceed();
   }
 

@@ -435,8 +435,8 @@ public final class Member {
 
     void adopted() {
       lost = null;
- self.reconciled();
- mending.reconciled();
+      self.reconciled();
+      mending.reconciled();
       failover.reconciled();
     }
 

@@ -48,7 +48,8 @@ sealed interface Message {
       long term,
       Claim claim,
       Optional<LogPoint> lacking,
-      boolean restored, boolean justStarted)
+      boolean restored,
+      boolean justStarted)
       implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */

@@ -125,14 +125,25 @@ final class Reconcile extends Session {
     self.save(self.standing().entering(term));
     // Machines that were both rolled back whole bear no mark, but both have then just started.
     boolean maybeOld = best.registered() && self.hasJustStarted() && state.justStarted();
-    catchUp = new CatchUp( this, target, onceLedgerIsCopied(() -> {
-              self.log.truncate(target.position());
-              // The term is on this disk before the other claims it, so it is never drawn twice.
-              afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor)); }));
+    catchUp =
+        new CatchUp(
+            this,
+            target,
+            onceLedgerIsCopied(
+                () -> {
+                  self.log.truncate(target.position());
+                  // The term is on this disk before the other claims it, so it is never drawn
+                  // twice.
+                  afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor));
+                }));
     catchUp.proceed();
   }
 
-  private void checkLog(boolean restored) { restoreCheck = new RestoreCheck( this, restored,
+  private void checkLog(boolean restored) {
+    restoreCheck =
+        new RestoreCheck(
+            this,
+            restored,
             lacking -> {
               restoreCheck = null;
               if (lacking.isEmpty()) {

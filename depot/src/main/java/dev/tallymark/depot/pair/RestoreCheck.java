@@ -50,17 +50,17 @@ final class RestoreCheck {
   private boolean finished;
 
   RestoreCheck(Session session, boolean needsEveryTwin, Consumer<Optional<LogPoint>> done) {
- this.needsEveryTwin = needsEveryTwin;
+    this.needsEveryTwin = needsEveryTwin;
     this.session = session;
     this.done = done;
     self = session.self;
   }
 
   boolean needsEveryTwin() {
- return needsEveryTwin;
-}
+    return needsEveryTwin;
+  }
 
- void ask() {
+  void ask() {
     if (finished) {
       return;
     }

@@ -1,5 +1,4 @@
 package dev.tallymark.depot.pair;
-import java.util.function.BooleanSupplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +32,14 @@ final class Self {
   final long incarnation;
 
   private final BooleanSupplier lacksLedger;
- private Standing standing;
+  private Standing standing;
   private long attempts;
   private boolean restored;
- private boolean justStarted = true;
- private long ledgerDue = Long.MAX_VALUE;
+  private boolean justStarted = true;
+  private long ledgerDue = Long.MAX_VALUE;
 
   Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
- this.lacksLedger = lacksLedger;
+    this.lacksLedger = lacksLedger;
     this.host = host;
     this.catalog = catalog;
     this.log = log;
@@ -108,10 +108,12 @@ final class Self {
     justStarted = false;
   }
 
-  /**
-   * Whether it is a member whose disk is being filled, and has not got the site's ledger yet. */
+  /** Whether it is a member whose disk is being filled, and has not got the site's ledger yet. */
   boolean awaitsLedger() {
-    if (!isMember() || !standing.registered() || standing.synced() > 0 || !lacksLedger.getAsBoolean()) {
+    if (!isMember()
+        || !standing.registered()
+        || standing.synced() > 0
+        || !lacksLedger.getAsBoolean()) {
       return false;
     }
     long now = host.clock().steadyMillis();

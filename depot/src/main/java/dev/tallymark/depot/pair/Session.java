@@ -10,7 +10,7 @@ abstract sealed class Session permits Reconcile, Lead, Follow, Warm {
 
   private static final long LEDGER_MILLIS = 20;
 
- final Self self;
+  final Self self;
   final String peer;
   long name;
   private boolean ended;

@@ -91,7 +91,9 @@ final class Wire {
               in.fixed(),
               in.natural(),
               Claim.read(in),
-              point(in), in.hasMore() && in.flag(), in.hasMore() && in.flag());
+              point(in),
+              in.hasMore() && in.flag(),
+              in.hasMore() && in.flag());
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
       case 5 -> new Message.Answer(in.fixed(), in.rest());

@@ -35,10 +35,11 @@ public record HealthProbe(Loop loop, FleetConfig config, Optional<Tls> tls) {
    * answers, as when the storage that they share keeps them from starting.
    */
   public Future<Boolean> mayHaveDeviceErrors(List<String> nodes) {
-    Future<Boolean> named = any(
-        nodes, (_, health) -> health.path("detail").asString("").contains(Store.DEVICE_ERROR));
+    Future<Boolean> named =
+        any(nodes, (_, health) -> health.path("detail").asString("").contains(Store.DEVICE_ERROR));
     Future<Boolean> answers = any(nodes, (_, _) -> true);
-    return Future.all(named, answers).map(_ -> named.result() || (!nodes.isEmpty() && !answers.result()));
+    return Future.all(named, answers)
+        .map(_ -> named.result() || (!nodes.isEmpty() && !answers.result()));
   }
 
   private Future<Boolean> any(List<String> nodes, BiPredicate<Endpoint, JsonNode> test) {
