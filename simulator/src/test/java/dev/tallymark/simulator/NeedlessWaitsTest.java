@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** B7: answers that wait for a close which their own rule does not need. */
@@ -52,7 +55,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("before any close of scan")
   void aTickForAnEmptyGroupOfDepotsWaitsForNoCloseOfTheirStream() {
     Deployment program =
         fleet.deploy(
@@ -67,5 +69,132 @@ class NeedlessWaitsTest {
 
     assertThat(fleet.answers("t0", program)).containsExactly(List.of(0L));
     assertThat(early).as("before any close of scan").containsExactly(List.of(0L));
+  }
+
+  @Test
+  void norDoesARuleThatCountsItsRows() {
+    assertThat(idlersBeside(1, HOUR)).hasSize(61).allMatch(row -> row.getLast().equals(3L));
+  }
+
+  /** The rows that do wait fill the earlier stage, which then makes no more ticks. */
+  @Test
+  void thatRuleDoesNotCountOnTicksThatAreNotMade() {
+    assertThat(idlersBeside(2_000, 20 * HOUR))
+        .isNotEmpty()
+        .allMatch(row -> row.getLast().equals(3L));
+  }
+
+  private static List<List<Object>> idlersBeside(int waitingRows, long closed) {
+    var several = new ScriptedFleet(2, 2, 2);
+    Deployment program =
+        several.deploy(
+            "idle",
+            """
+            .decl line(route: symbol, n: number)
+            line("none", n) :- n = range(0, 3).
+            line("r", n) :- n = range(0, %d).
+            .decl idle(route: symbol, n: number, minute: time)
+            idle(r, n, w) :- line(r, n), tick(1m, w),
+                             !{ route_stop(r, d), scan{route: r, depot: d, at: t}, bucket(t, 1m) = w }.
+            .decl idlers(minute: time, n: number) .output idlers
+            idlers(w, k) :- tick(1m, w), k = count : { idle("none", _, w) }.
+            """
+                .formatted(waitingRows));
+    several.closeOneStream("dispatch", closed, "d000");
+    return several.answers("t0", program);
+  }
+
+  @Test
+  void ticksDoNotPileUpForAGroupWhoseStreamNobodyCloses() {
+    fleet.world.setWallMillis(365 * 24 * HOUR);
+    Deployment program =
+        fleet.deploy(
+            "idle",
+            """
+            .decl idle(n: number, minute: time) .output idle
+            idle(n, w) :- n = range(0, 50), tick(1m, w),
+                          !{ route_stop("r", d), scan{depot: d, at: t}, bucket(t, 1m) = w }.
+            """);
+
+    fleet.closeOneStream("dispatch", 300 * 24 * HOUR, "d000");
+
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.settle();
+    fleet.tally("t0").call(node -> node.usage(program, usage::add));
+    fleet.settle();
+    assertThat(usage.getFirst().meters().orElseThrow().stateBytes()).isLessThan(20 << 20);
+    fleet.close(HOUR - 1, "d000", "d001");
+    assertThat(fleet.answers("t0", program)).hasSize(50 * 60);
+  }
+
+  @Test
+  void aDepotThatATableDoesNotListIsNotAwaited() {
+    Deployment program =
+        fleet.deploy(
+            "unseen",
+            """
+            .decl hub(depot: symbol, doors: number)
+            hub("d000", 3).
+            """
+                + UNSEEN_ELSEWHERE.replace("d != \"d001\"", "hub(d, _)"));
+    fleet.scan("lost", "d000", 1, "arrive");
+
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
+  }
+
+  @Test
+  @KnownBug("at the end of the window")
+  void theRowsOfASlidingWindowAreCountedWhenItEnds() {
+    Deployment program =
+        fleet.deploy(
+            "busy",
+            """
+            .decl on(parcel: symbol, start: time)
+            on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 2h, 1h).
+            .decl busy(start: time, parcels: number) .output busy
+            busy(w, n) :- on(_, w), n = count : { on(_, w) }.
+            """);
+    fleet.scan("P", "d000", HOUR, "arrive");
+
+    fleet.close(2 * HOUR - 1, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .as("at the end of the window")
+        .containsExactly(List.of(0L, 1L));
+  }
+
+  /** A later row refutes the scan already, so no close could make it an answer. */
+  @Test
+  void waitingNamesNobodyForACandidateThatIsRefuted() {
+    assertThat(waitingBeside(1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("beside 60000 packings")
+  void norIfItsProgramKeepsMuch() {
+    assertThat(waitingBeside(60_000)).as("beside 60000 packings").isEmpty();
+  }
+
+  private List<Tally.Waiting> waitingBeside(int packings) {
+    Deployment program =
+        fleet.deploy(
+            "unseen",
+            """
+            .decl boxed(parcel: symbol, box: number, at: time)
+            boxed(p, n, t) :- scan{parcel: p, at: t, status: "pack", signer: s}, s != "nobody", n = range(0, %d).
+            .decl unseen(parcel: symbol) .output unseen
+            unseen(p) :- scan{parcel: p, at: t, status: s}, s != "pack",
+                         !{ boxed(p, n, l), l <= t + 1h, scan{parcel: p, at: u}, l + n < u, t - 1h < l, u <= t + 24h }.
+            """
+                .formatted(packings));
+    fleet.scan("P", "d000", 1, "pack");
+    fleet.scan("P", "d000", 2, "arrive");
+    fleet.settle();
+    var replies = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(program, replies::add));
+    fleet.settle();
+    return replies.getFirst().orElseThrow();
   }
 }
