@@ -27,3 +27,8 @@ One node cannot tell those from bad sectors, since its reads fail alike until th
 | A member with a new disk said `"checked": true` before it had the ledger (K33), so its partner's disk could be taken away too soon | it says so only once the ledger is synced | `LedgerTest` |
 
 **Cost.** Two tally nodes with real bad sectors at one time wait until the operator moves one store away. A ledger's entry that is damaged at both members is still lost.
+
+A tally node also gave up its store when no other answered at all, as when shared storage keeps them from starting. Each could then do so in turn. It now waits in that case too (`HealthProbeTest`).
+
+**Why two tally nodes must wait.** Until the errors stop, the reads of two nodes with bad sectors fail exactly as those of two nodes whose errors will pass. In the second case the two stores may hold the only copies of a shard's state and of a confirmed change of the catalog.
+A rule that gave either up after some time would lose those whenever that node's errors pass later and the other's do not. So only the operator, who can look at the devices, may choose.

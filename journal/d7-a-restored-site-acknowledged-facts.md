@@ -33,3 +33,12 @@ is then the same as if the site had been switched off at the moment of the snaps
 On real processes with no tally node, a site went on acknowledging after restarts, an old disk and an empty one at each member in turn, a move of both to other directories, and the loss of both witnesses.
 One needless wait is left. If a member's data is copied to another machine without its witness, and has an entry that its partner lacks, the site waits for the catalog and every twin.
 [A backup that lacked only facts which had streamed](a-backup-can-lack-facts-that-streamed.md) did pass the check, and no longer does.
+
+## Machines that are rolled back while their line is up
+
+The argument above needs the line to be down. With the line up, such a site still acknowledged from the moment that its members found each other until a twin had opened a flow.
+Members that have both just started now run the same check before they take a call. It ends when every twin has agreed, within 200 ms of the first that does, or after 1.4 s. That also gives the old machines of [moved members](d10-a-moved-nodes-old-machine-returned.md) time to be refused.
+
+**Test.** `RestoredSiteTest.machinesThatWereRolledBackWholeAcknowledgeNothingIfTheirLineIsUp`, and `aSiteThatStartsWhileItIsCutOffRefusesNoCall` for the ordinary case.
+
+**Cost.** After both members have restarted, the first acknowledgement comes a round trip later, or 1.4 s later if the site is cut off. Calls wait meanwhile, and are not refused. The pair's `State` has one more flag.

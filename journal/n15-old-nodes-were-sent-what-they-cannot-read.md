@@ -18,4 +18,4 @@ A plan that names `WAIT_TIME` only on the shards is one that an old tally node c
 **The tests.** `OlderBuildsTest`, `OlderBuildsInFleetTest` and their mutants. They play the old node's part, since the tests have no old build.
 
 **What it cost.** Those changes wait for the end of an upgrade. An old tally node that has lost its disk has the depots replay their logs, or waits for its upgrade if facts have expired, and a write-off may wait for it too.
-A message that tells a version is 18 bytes longer, unless it is the receipt for news. Earlier builds of version 3 count as older ones.
+A message that tells a version is up to 18 bytes longer, and the receipt for news one. Earlier builds of version 3 count as older ones.

@@ -22,35 +22,37 @@ public final class Catalogs {
 
   private static final int MAX_VOTERS = 3;
   private static final int DELTAS_KEPT = 1024;
+  private static final long OFFERED_BYTES = 48 << 20;
 
   private Catalogs() {}
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
   public static Catalog member(Host machine, Genesis genesis) {
-    var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
-    var builds = new Builds(machine.clock(), copy);
-    Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
-    var follower = new Follower(host, copy, builds);
+var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
+var builds = new Builds(machine.clock(), copy);
+Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
+    var offers = new Offers(host, copy, OFFERED_BYTES);
+    var fetch = new PageFetch(host, copy);
+    var follower = new Follower(host, copy, offers, builds);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
-    var herald = new Herald(host, copy);
+    var herald = new Herald(host, copy, offers);
     var survey = new Survey(host, copy, herald);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, survey, follower, builds)
+            ? new Voter(host, copy, survey, herald, follower, builds)
             : null;
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
-              Message message = Message.decode(body);
+              Message message = fetch.assemble(from, Message.decode(body), survey::awaits);
               switch (message) {
+                case Message.PullPage pull -> offers.send(from, pull);
                 case Message.Have have -> {
-                  if (builds.heard(from, have)) {
-                    host.network().send(from, Topic.CATALOG, new Message.Notice().encode());
-                  }
+                  builds.heard(from, have);
                   follower.heard(from, have);
-                  herald.heard(from, have.version());
+                  herald.heard(from, have);
                   if (herald.audience().contains(from)) {
                     forks.heard(from, have);
                   }
@@ -90,16 +92,20 @@ public final class Catalogs {
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var builds = new Builds(host.clock(), copy);
-    var follower = new Follower(host, copy, builds);
-    var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy);
+var offers = new Offers(host, copy, 0);
+    var fetch = new PageFetch(host, copy);
+    var follower = new Follower(host, copy, offers, builds);
+    var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy, offers);
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
-              Message message = Message.decode(body);
-              if (message instanceof Message.Have have) {
-                var _ = builds.heard(from, have);
-              }
+              Message message =
+                  fetch.assemble(
+                      from,
+                      Message.decode(body),
+                      node -> copy.isTally(node) || loan.borrowsFrom(node));
+              if (message instanceof Message.PullPage pull) { offers.send(from, pull); } else if (message instanceof Message.Pull pull && pull.takesPages()) { builds.noteCurrent(from); }
               follower.receiveFromTally(from, message);
               loan.receive(from, message);
             });

@@ -32,7 +32,8 @@ final class Follower implements Catalog {
 
   private final Host host;
   private final Copy copy;
-  private final Builds builds;
+  private final Offers offers;
+private final Builds builds;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -46,8 +47,9 @@ final class Follower implements Catalog {
   private int polled;
   private boolean syncDue;
 
-  Follower(Host host, Copy copy, Builds builds) {
-    this.builds = builds;
+  Follower(Host host, Copy copy, Offers offers, Builds builds) {
+this.builds = builds;
+    this.offers = offers;
     this.host = host;
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
@@ -149,12 +151,12 @@ final class Follower implements Catalog {
 
   void receive(String from, Message message) {
     switch (message) {
-      case Message.Notice _ -> sayVersion(from);
+      case Message.Notice(long version) -> say(from, copy.have(version));
       case Message.News(Delta delta) -> {
         copy.learn(delta);
-        say(from, copy.have().asReceipt());
+        say(from, copy.have(delta.to()).asReceipt());
       }
-      case Message.Pull(long version) -> send(from, new Message.News(copy.since(version)));
+      case Message.Pull pull -> send(from, offers.answer(pull));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
         copy.learn(delta);
         if (pending.containsKey(id) && copy.version() >= delta.to()) {
@@ -162,7 +164,11 @@ final class Follower implements Catalog {
           finish(id, outcome);
         }
       }
-      case Message.Have _, Message.Request _ -> {}
+      case Message.Have _,
+          Message.Request _,
+          Message.Offer _,
+          Message.PullPage _,
+          Message.Page _ -> {}
     }
   }
 

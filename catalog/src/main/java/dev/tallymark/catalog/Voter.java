@@ -50,6 +50,7 @@ final class Voter implements Transport {
   private final Host host;
   private final Copy copy;
   private final Survey survey;
+  private final Herald herald;
   private final Catalog catalog;
   private final Builds builds;
   private final Turns turns;
@@ -66,8 +67,9 @@ final class Voter implements Transport {
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Copy copy, Survey survey, Catalog catalog, Builds builds) {
-    this.builds = builds;
+  Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog, Builds builds) {
+this.builds = builds;
+    this.herald = herald;
     this.survey = survey;
     this.catalog = catalog;
     this.host = host;
@@ -168,7 +170,10 @@ final class Voter implements Transport {
   }
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-    var reply = new Message.Reply(request.id(), outcome, newsFor(request));
+    long newest = Math.max(copy.version(), committed.version());
+    Delta news =
+        herald.forReply(request.origin(), request.version(), newest, () -> newsFor(request));
+    var reply = new Message.Reply(request.id(), outcome, news);
     host.network().send(request.origin(), Topic.CATALOG, reply.encode());
   }
 
