@@ -63,15 +63,16 @@ class OlderBuildsTest {
 
   @Test
   void oneThatWasSilentGetsNoNewsOfSuchAPlanUntilItIsUpgraded() {
-    speakAsOlderBuild();
-    old.pause();
+    cluster.commit(USUAL);
+speakAsOlderBuild();
+old.pause();
     cluster.world.run(601_000);
     assertThat(cluster.propose(tally, QUOTIENT)).isEqualTo(Outcome.CHANGED);
 
     old.resume();
     old.call(catalog -> catalog.refresh(_ -> {}));
     speakAsOlderBuild();
-    assertThat(old.node().current().programs()).isEmpty();
+    assertThat(old.node().current().programs()).containsOnlyKeys("usual");
 
     upgrade.run();
     assertThat(cluster.agreesWithin(15_000)).isTrue();
