@@ -172,6 +172,9 @@ public interface Engine {
   /** The part of that which is input that it has yet to look at. */
   long queuedBytes();
 
+  /** The part of its compiled rules that any engine may have, and that is not counted as state. */
+  long basicCodeBytes();
+
   /** How often a functor had no value, as in division by zero. */
   long undefinedResults();
 

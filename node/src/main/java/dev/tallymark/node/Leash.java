@@ -81,6 +81,11 @@ public final class Leash {
   private boolean swollen;
   private long excusedBytes;
 
+  /** What its rules take of the node's room for rules, and what they take of its lane's quota. */
+  private long excusedRuleBytes;
+
+  private long weighedRuleBytes;
+
   /** When it last came to rest, or left it. */
   private long since;
 
@@ -117,10 +122,11 @@ public final class Leash {
     }
     try {
       Engine engine = watchdog.watch(mark, 0, () -> Engines.create(setup, sink, room));
-      if (!kennel.admits(engine.stateBytes())) {
+      keepsRules(engine.basicCodeBytes());
+      if (!kennel.admits(engine.stateBytes() + weighedRuleBytes)) {
         stop(
             "a node has no room for its rules and static relations, which take %d KiB; look for long rules, or remove other programs"
-                .formatted(engine.stateBytes() >> 10));
+                .formatted((engine.stateBytes() + weighedRuleBytes) >> 10));
         return Optional.empty();
       }
       weigh(stateBytes + engine.stateBytes());
@@ -129,6 +135,15 @@ public final class Leash {
       failed(e);
       return Optional.empty();
     }
+  }
+
+  /**
+   * Its rules take so much more of the heap, beside its state. That counts at its next weighing.
+   */
+  public void keepsRules(long bytes) {
+    long excused = kennel.takeRoomForRules(bytes);
+    excusedRuleBytes += excused;
+    weighedRuleBytes += bytes - excused;
   }
 
   /** Where an engine of the program must keep its state. */
@@ -240,7 +255,11 @@ public final class Leash {
             ? Math.max(bytes, room.heapBytes() - PARTLY_FILLED_BYTES)
             : room.heapBytes() + unpaged.getAsLong();
     kennel.weigh(
-        this, onHeap, onDisk, bytes - explainedBytes, Math.max(0, onHeap + onDisk - bytes));
+        this,
+        onHeap + weighedRuleBytes,
+        onDisk,
+        bytes + weighedRuleBytes - explainedBytes,
+        Math.max(0, onHeap + onDisk - bytes));
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
     if (swelling > 0 || swollen) {
       kennel.swollen(this, swelling, multiple);
@@ -320,6 +339,8 @@ public final class Leash {
   /** Its state has been dropped, and is never touched again. */
   public void release() {
     var _ = queue(0);
+    kennel.returnRoomForRules(excusedRuleBytes);
+    excusedRuleBytes = 0;
     kennel.release(this);
     room.vacate();
   }

@@ -10,6 +10,8 @@ import java.util.List;
  * values, so it may let a useless fact pass, and never stops a useful one.
  */
 record Guard(List<Alternative> alternatives) {
+  private static final int BYTES_A_HASH = 32;
+
   /** The column's hash is one of these, which are sorted. */
   @SuppressWarnings("ArrayRecordComponent")
   record Among(int column, long[] hashes) {
@@ -56,6 +58,15 @@ record Guard(List<Alternative> alternatives) {
   /** As for a program about another depot. */
   boolean passesNothing() {
     return alternatives.isEmpty();
+  }
+
+  /** About what it takes on the heap, with its places in the indexes. */
+  long bytes() {
+    return BYTES_A_HASH
+        * alternatives.stream()
+            .flatMap(one -> one.conditions.stream())
+            .mapToLong(among -> among.hashes.length)
+            .sum();
   }
 
   boolean reads(int stream) {

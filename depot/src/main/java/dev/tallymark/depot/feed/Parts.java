@@ -312,6 +312,7 @@ final class Parts {
     }
     var program = new Program(deployment, outline, works, this);
     running.put(program.id(), program);
+    fuel.spendOnBytes(program.weighGuards());
     starts++;
     roll = null;
     if (ready) {

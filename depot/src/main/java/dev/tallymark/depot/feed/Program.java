@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Program implements Berth {
   private static final long UNKNOWN = -1;
 
+  /** Guards up to this size are no more than the program's place in the catalog. */
+  private static final long SMALL_GUARD_BYTES = 1 << 10;
+
   /** One of its sends, and the engine that it needs if the extract is too heavy to share. */
   static final class Read {
     final int send;
@@ -88,6 +91,19 @@ final class Program implements Berth {
 
   @Nullable StatefulPart stateful() {
     return stateful;
+  }
+
+  /** Counts its guards against its room, which may stop it or another. Returns their size. */
+  long weighGuards() {
+    long bytes = stateful == null ? 0 : stateful.guard().bytes();
+    for (Read read : reads) {
+      bytes += read.extract.guard().bytes();
+    }
+    if (bytes > SMALL_GUARD_BYTES) {
+      leash().keepsRules(bytes);
+      weigh();
+    }
+    return bytes;
   }
 
   /** Whether it derives nothing from the entries before the first that reaches its since. */

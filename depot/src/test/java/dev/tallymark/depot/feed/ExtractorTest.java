@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.run.SharedExtractor;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -85,15 +87,39 @@ class ExtractorTest {
     assertThat(lens("out(b) :- s(_, b, _, _)" + atoms + ".").apply(100_000)).isFalse();
   }
 
+  @Test
+  void lensesFailOnceWhatTheyHaveWorkedOutFillsTheirRoom() {
+    String rules =
+        """
+        .decl listed(x: symbol)
+        listed(cat("%s", to_string(n))) :- n = range(0, 150).
+        out(b) :- s(a, b, _, _), listed(a).
+        """
+            .formatted("x".repeat(1_000));
+    Stage stage = stageOf(rules);
+    var small = new SharedExtractor(SCHEMA, 64 << 20);
+    small.show(0, Values.encode(List.of("a", "b", "d", 2L)));
+    long working =
+        IntStream.range(0, 100)
+            .filter(_ -> small.lens(stage, Map.of(), _ -> {}).apply(100))
+            .count();
+
+    assertThat(working).isBetween(10L, 28L);
+  }
+
   private void show(String a, String b) {
     extractor.show(0, Values.encode(List.of(a, b, "d", 2L)));
   }
 
-  private Extractor.Lens lens(String rule) {
+  private static Stage stageOf(String rule) {
     var source = new Source("p", ".decl out(x: symbol) .output out " + rule);
     Plan plan = Compiler.compile(SCHEMA, source, new Layout.Fleet(1)).orElseThrow();
+    return FindExtracts.in(plan).extracts().getFirst().form().stage(SCHEMA);
+  }
+
+  private Extractor.Lens lens(String rule) {
     return extractor.lens(
-        FindExtracts.in(plan).extracts().getFirst().form().stage(SCHEMA),
+        stageOf(rule),
         Map.of("known", List.of(Values.encode(List.of(KNOWN)))),
         tuple -> sent.addAll(Values.decode(tuple.values())));
   }

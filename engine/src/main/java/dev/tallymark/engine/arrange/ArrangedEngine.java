@@ -489,6 +489,11 @@ public final class ArrangedEngine implements Engine {
   }
 
   @Override
+  public long basicCodeBytes() {
+    return engine.basicCodeBytes();
+  }
+
+  @Override
   public long pendingCandidates() {
     long pending = engine.pendingCandidates();
     for (ArrangedInput input : inputs) {

@@ -25,7 +25,7 @@ public final class Machine {
 
   private static final long MEMO_BYTES = 128;
 
-  /** Compiled queries up to this size are part of what any program costs, and are not weighed. */
+  /** Compiled queries up to this size are part of what any program costs, and not of its state. */
   private static final long FREE_CODE_BYTES = 128 << 10;
 
   private record Memo(Map<WordsKey, ?> results, int width) {}
@@ -149,6 +149,11 @@ public final class Machine {
       bytes += set.bytes();
     }
     return bytes + cachedBytes();
+  }
+
+  /** The code that {@link #bytes} leaves out. */
+  public long basicCodeBytes() {
+    return Math.min(codeBytes, FREE_CODE_BYTES);
   }
 
   public long unpagedBytes() {

@@ -51,6 +51,12 @@ public final class QueryBuilder {
   private static final int LIMIT = 3;
   private static final int LEVEL_BYTES = 400;
 
+  /** With its scope, its trigger and its rule. A fact in the source is a query with no level. */
+  private static final int QUERY_BYTES = 500;
+
+  private static final int LITERAL_BYTES = 128;
+  private static final int RESULT_BYTES = 64;
+
   /** A step of the budget stands for about four bytes, and making a loop allocates two KiB. */
   private static final int STEPS_PER_LEVEL = 500;
 
@@ -96,6 +102,12 @@ public final class QueryBuilder {
   }
 
   private Query build(@Nullable Match delta) {
+    scope
+        .machine()
+        .countCode(
+            QUERY_BYTES
+                + (long) LITERAL_BYTES * remaining.size()
+                + (long) RESULT_BYTES * results.size());
     addChecks();
     while (!remaining.isEmpty()) {
       var limits = new Limits(scope, remaining);

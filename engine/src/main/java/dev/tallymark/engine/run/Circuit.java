@@ -56,6 +56,8 @@ final class Circuit implements QueryBuilder.Sources {
   /** About what an empty table takes, with its indexes and waits. */
   private static final int HOLDER_BYTES = 1_500;
 
+  private static final int COLUMN_BYTES = 48;
+
   private record Seed(String head, Trigger trigger) {}
 
   final Machine machine;
@@ -435,7 +437,7 @@ final class Circuit implements QueryBuilder.Sources {
   private void hold(String relation, Holder holder) {
     holders.add(holder);
     (isFixed(relation) ? fixed : changing).add(holder);
-    machine.countCode(HOLDER_BYTES);
+    machine.countCode(HOLDER_BYTES + (long) COLUMN_BYTES * holder.store().types().size());
   }
 
   private static List<Literal> concat(List<Literal> first, List<Literal> second) {

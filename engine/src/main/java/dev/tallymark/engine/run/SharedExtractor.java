@@ -46,8 +46,8 @@ public final class SharedExtractor implements Extractor {
   /** Enough to compile a pattern of the usual size. A longer step is for an engine with a quota. */
   private static final long OVERDRAFT = 4_000;
 
-  /** Nothing weighs the lenses' queries and copies of static relations, so they have a limit. */
-  private static final long MAX_LENS_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  /** No quota counts the lenses, so they may take only this part of the heap. */
+  private static final int LENS_PART = 16;
 
   /** A lens is made again after each failure, so only one that is quick to make is worth it. */
   private static final long MAX_STEPS_TO_MAKE = 200_000;
@@ -57,6 +57,7 @@ public final class SharedExtractor implements Extractor {
 
   private final Schema schema;
   private final Machine machine = new Machine(Pages.HEAP, OVERDRAFT);
+  private final long maxLensBytes;
   private long lensBytes;
   private final Codec codec = new Codec(machine.symbols());
 
@@ -69,6 +70,11 @@ public final class SharedExtractor implements Extractor {
   private long engineUndefined;
 
   public SharedExtractor(Schema schema) {
+    this(schema, Runtime.getRuntime().maxMemory());
+  }
+
+  public SharedExtractor(Schema schema, long heapBytes) {
+    maxLensBytes = heapBytes / LENS_PART;
     this.schema = schema;
     slots = schema.streams().stream().map(Slot::new).toList();
   }
@@ -160,6 +166,7 @@ public final class SharedExtractor implements Extractor {
   private final class Guarded implements Lens {
     private @Nullable Lens lens;
     private long heldBytes;
+    private long stateBytes;
 
     Guarded(Stage stage, Map<String, List<byte[]>> statics, Consumer<Tuple> sink) {
       long bytes =
@@ -167,7 +174,7 @@ public final class SharedExtractor implements Extractor {
               .flatMap(List::stream)
               .mapToLong(row -> row.length + STATIC_ROW_OVERHEAD_BYTES)
               .sum();
-      if (lensBytes + bytes > MAX_LENS_BYTES) {
+      if (lensBytes + bytes > maxLensBytes) {
         return;
       }
       try {
@@ -188,10 +195,19 @@ public final class SharedExtractor implements Extractor {
     @Override
     public boolean apply(long fuel) {
       try {
-        return lens != null && lens.apply(fuel);
+        return lens != null && lens.apply(fuel) && hasRoomForState();
       } catch (RuntimeException | StackOverflowError _) {
         return false;
       }
+    }
+
+    /** An engine grows as it works out its fixed relations, and meets symbols and patterns. */
+    private boolean hasRoomForState() {
+      long grown = lens instanceof Whole whole ? whole.engine.stateBytes() - stateBytes : 0;
+      stateBytes += grown;
+      heldBytes += grown;
+      lensBytes += grown;
+      return grown <= 0 || lensBytes <= maxLensBytes;
     }
 
     @Override

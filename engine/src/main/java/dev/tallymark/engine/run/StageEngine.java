@@ -571,6 +571,11 @@ public final class StageEngine implements Engine {
     return bytes;
   }
 
+  @Override
+  public long basicCodeBytes() {
+    return machine.basicCodeBytes();
+  }
+
   private long heldBytes() {
     long bytes = 0;
     for (Holder holder : circuit.holders) {

@@ -7,17 +7,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** Numbers byte strings, and forgets those that a sweep finds unmarked. Numbers are used again. */
 final class Dictionary {
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  private static final int OBJECT_BYTES = 24;
-  private static final byte[] FREED = new byte[0];
 
   private final Slots slots;
 
@@ -30,9 +25,7 @@ final class Dictionary {
   private int end = 1;
 
   // A negative number is the complement of a position here.
-  private final List<byte[]> large = new ArrayList<>();
-  private final IntArrayList freeLarge = new IntArrayList();
-  private long largeBytes;
+  private final LongTexts large;
 
   private boolean collecting;
   private Bits marks = new Bits();
@@ -48,6 +41,7 @@ final class Dictionary {
   Dictionary(Pages pages) {
     slots = new Slots(true, pages);
     texts = new Words(pages);
+    large = new LongTexts(pages);
   }
 
   /** The text has at least eight bytes. */
@@ -83,14 +77,14 @@ final class Dictionary {
   /** An array that starts with the text, until the next call. */
   byte[] array(int id) {
     if (id < 0) {
-      return large.get(~id);
+      return large.array(~id);
     }
     Spelling.read(texts, id, read);
     return read;
   }
 
   int length(int id) {
-    return id < 0 ? large.get(~id).length : Spelling.length(texts, id);
+    return id < 0 ? large.length(~id) : Spelling.length(texts, id);
   }
 
   /** From now to the end of the sweep, a text that is interned is marked by that. */
@@ -119,12 +113,12 @@ final class Dictionary {
       }
       swept += words;
     }
-    for (; largeSwept < large.size() && left > 0; largeSwept++, left--) {
-      if (large.get(largeSwept).length > 0 && !largeMarks.has(largeSwept)) {
+    for (; largeSwept < large.end() && left > 0; largeSwept++, left--) {
+      if (large.length(largeSwept) > 0 && !largeMarks.has(largeSwept)) {
         freeLarge(largeSwept);
       }
     }
-    if (swept < end || largeSwept < large.size()) {
+    if (swept < end || largeSwept < large.end()) {
       return false;
     }
     collecting = false;
@@ -134,12 +128,12 @@ final class Dictionary {
   }
 
   long bytes() {
-    return textBytes + largeBytes + slots.bytes();
+    return textBytes + large.bytes() + slots.bytes();
   }
 
-  /** The long texts, and the marks of a collection. */
+  /** Some of the long texts, and the marks of a collection. */
   long unpagedBytes() {
-    return largeBytes + end / Byte.SIZE;
+    return large.unpagedBytes() + end / Byte.SIZE;
   }
 
   private int internShort(byte[] text, int from, int length) {
@@ -200,22 +194,14 @@ final class Dictionary {
         return id;
       }
     }
-    if (freeLarge.isEmpty()) {
-      freeLarge.add(large.size());
-      large.add(FREED);
-    }
-    int place = freeLarge.popInt();
-    large.set(place, Arrays.copyOfRange(text, from, from + length));
+    int place = large.add(text, from, length);
     slots.fill(position, hash, ~place);
-    largeBytes += length + OBJECT_BYTES;
     return ~place;
   }
 
   private void freeLarge(int place) {
-    byte[] text = large.set(place, FREED);
-    unlist(~place, hashLarge(text, 0, text.length));
-    freeLarge.add(place);
-    largeBytes -= text.length + OBJECT_BYTES;
+    unlist(~place, hashLarge(large.array(place), 0, large.length(place)));
+    large.remove(place);
   }
 
   private void unlist(int id, int hash) {

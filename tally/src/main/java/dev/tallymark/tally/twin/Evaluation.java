@@ -102,6 +102,7 @@ final class Evaluation implements InputOwner {
                   : leash.create(setup, sink);
       if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
           instanceof Engine made) {
+        leash.keepsRules(restoring ? made.basicCodeBytes() : 0);
         stages.put(stage, new TallyStage(made, ticks, passed));
         extracts.add(planned, stage, made, this);
       }
