@@ -25,6 +25,9 @@ The known bug's test is unchanged but for its watchdog, which now lifts a verdic
 **Cost.** Until it is mended, such a twin trims neither its outboxes nor its arranged rows on disk, and a restart works through all that has come since. A program that ends one node and not its twin may end it again at each trial.
 The twin gives the checkpoint up once its disk has under 512 MiB free (128 in the critical lane), or for a write-off. If both twins do so for different programs, an operator is still needed.
 
+**Long symbols (P8).** 3,000 scans with parcel ids of 60 KB got `missing` suspended on a heap of 256 MiB, though the disk had room, since symbols of over 255 bytes stayed on the heap.
+Beyond the first MiB, those of up to 128 KiB now lie in pages (`LongTexts`, `LongSymbolsTest`). That covers all that a fact can hold. Reading one costs a further copy.
+
 ## Attempts to break it
 
 `spill --seed 42` and `backlog --seed 51` ran once more, and suspended nothing. The relatives that were found are the symbols of forgotten rows (see N2) and the twins after expiry, above.

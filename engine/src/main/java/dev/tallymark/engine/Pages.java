@@ -39,6 +39,9 @@ public interface Pages {
     return take();
   }
 
+  /** Its arrays on the heap that are too small to be pages have grown, or shrunk, by so much. */
+  default void countSmallArrays(long bytes) {}
+
   /** The engine has done with a page. One that is dropped gives nothing back. */
   void give(MemorySegment page);
 }

@@ -85,6 +85,7 @@ public final class Leash {
   private long excusedRuleBytes;
 
   private long weighedRuleBytes;
+  private long excusedSlackBytes;
 
   /** When it last came to rest, or left it. */
   private long since;
@@ -127,6 +128,7 @@ public final class Leash {
         stop(
             "a node has no room for its rules and static relations, which take %d KiB; look for long rules, or remove other programs"
                 .formatted((engine.stateBytes() + weighedRuleBytes) >> 10));
+        letGoOfPages();
         return Optional.empty();
       }
       weigh(stateBytes + engine.stateBytes());
@@ -141,7 +143,7 @@ public final class Leash {
    * Its rules take so much more of the heap, beside its state. That counts at its next weighing.
    */
   public void keepsRules(long bytes) {
-    long excused = kennel.takeRoomForRules(bytes);
+    long excused = kennel.forRules().exchange(0, bytes);
     excusedRuleBytes += excused;
     weighedRuleBytes += bytes - excused;
   }
@@ -250,10 +252,13 @@ public final class Leash {
     room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
     // An engine keeps many of the pages that it has emptied, and its size leaves those out.
+    long slack = onDisk == 0 ? Math.max(0, room.heapBytes() + room.smallArrayBytes() - bytes) : 0;
+    excusedSlackBytes =
+        kennel.forSlack().exchange(excusedSlackBytes, Math.min(slack, PARTLY_FILLED_BYTES));
     long onHeap =
         onDisk == 0
-            ? Math.max(bytes, room.heapBytes() - PARTLY_FILLED_BYTES)
-            : room.heapBytes() + unpaged.getAsLong();
+            ? bytes + slack - excusedSlackBytes
+            : room.heapBytes() + Math.max(room.smallArrayBytes(), unpaged.getAsLong());
     kennel.weigh(
         this,
         onHeap + weighedRuleBytes,
@@ -336,11 +341,16 @@ public final class Leash {
     }
   }
 
+  /** It is stopped, and the heap of an engine that is dropped must be free before its release. */
+  public void letGoOfPages() {
+    room.stopMoving();
+  }
+
   /** Its state has been dropped, and is never touched again. */
   public void release() {
     var _ = queue(0);
-    kennel.returnRoomForRules(excusedRuleBytes);
-    excusedRuleBytes = 0;
+    excusedRuleBytes = kennel.forRules().exchange(excusedRuleBytes, 0);
+    excusedSlackBytes = kennel.forSlack().exchange(excusedSlackBytes, 0);
     kennel.release(this);
     room.vacate();
   }

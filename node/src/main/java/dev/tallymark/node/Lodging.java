@@ -53,6 +53,7 @@ final class Lodging {
     private final Map<MemorySegment, Consumer<MemorySegment>> movable = new LinkedHashMap<>(0);
 
     private long heapBytes;
+    private long smallArrayBytes;
 
     private Room(LongSupplier allOnHeap, BooleanSupplier maySpill) {
       this.allOnHeap = allOnHeap;
@@ -114,8 +115,22 @@ final class Lodging {
       return heapBytes;
     }
 
+    @Override
+    public void countSmallArrays(long bytes) {
+      smallArrayBytes += bytes;
+    }
+
+    long smallArrayBytes() {
+      return smallArrayBytes;
+    }
+
     long diskBytes() {
       return spilled.size() * Pages.pageBytes();
+    }
+
+    /** No page will be moved any more, so this no longer keeps those of dropped engines alive. */
+    void stopMoving() {
+      movable.clear();
     }
 
     /** The program's engines have been dropped. */
@@ -123,6 +138,7 @@ final class Lodging {
       onHeap.addAndGet(-heapBytes);
       onDisk.addAndGet(-diskBytes());
       heapBytes = 0;
+      smallArrayBytes = 0;
       spilled.forEach(scratch::give);
       spilled.clear();
       movable.clear();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.store.Words;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Quotas;
@@ -148,6 +149,29 @@ class KennelTest {
     Leash next = honest(50);
     assertThat(shrunk.stopped()).isPresent();
     assertThat(next.stopped()).isEmpty();
+  }
+
+  @Test
+  void whatManySmallProgramsKeepOfTheirEmptiedTablesCounts() {
+    List<Leash> many = Stream.generate(this::leash).limit(1_500).toList();
+    for (Leash leash : many) {
+      new Words(leash.pages()).set(10_000, 1);
+      leash.weigh(0);
+    }
+
+    assertThat(many).filteredOn(leash -> leash.stopped().isEmpty()).hasSizeBetween(900, 1_000);
+  }
+
+  @Test
+  void aTableThatIsClearedOrGrowsIntoPagesLeavesNoSmallArrayInTheAccount() {
+    var room = new Lodging(Scratch.NONE, MIB).room(() -> 0, () -> false);
+    var words = new Words(room);
+    words.set(100, 1);
+    words.clear();
+    assertThat(room.smallArrayBytes()).isZero();
+    words.reserve(100);
+    words.set(Words.inAPage() - 1, 1);
+    assertThat(room.smallArrayBytes()).isZero();
   }
 
   private Leash honest(long mebibytes) {

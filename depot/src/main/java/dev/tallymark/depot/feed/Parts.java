@@ -3,6 +3,7 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.analyzer.share.OutlineCheck;
 import dev.tallymark.depot.Readers;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
@@ -19,10 +20,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,10 @@ final class Parts {
   private final Set<Program> leashed = new LinkedHashSet<>();
 
   private final LinkedHashSet<Program> awake = new LinkedHashSet<>();
+
+  /** Their memory no longer counts, so it must be freed first. Any lane's thread may add one. */
+  private final Queue<Program> stopped = new ConcurrentLinkedQueue<>();
+
   private @Nullable Fleet followed;
   private @Nullable Roll roll;
   private boolean ready;
@@ -252,6 +259,7 @@ final class Parts {
 
   void work() {
     turns++;
+    suspendStopped();
     // Each turn that starts programs makes every flow look at all of its strays again.
     var starting = fuel(unstarted.size() > FEW_PROGRAMS ? BURST_WORK_A_TURN : OTHER_WORK_A_TURN);
     while (!unstarted.isEmpty() && starting.isLeft()) {
@@ -263,6 +271,7 @@ final class Parts {
     for (int left = awake.size(); left > 0 && fuel.isLeft(); left--) {
       visit(awake.removeFirst(), fuel);
     }
+    suspendStopped();
     if (more || !awake.isEmpty() || !unstarted.isEmpty()) {
       works.filters().putOff();
       again.run();
@@ -284,20 +293,34 @@ final class Parts {
 
   Leash leash(Program program, Deployment deployment) {
     leashed.add(program);
-    return kennel.leash(deployment, works.host().clock(), program::wake);
+    Clock clock = works.host().clock();
+    return kennel.leash(
+        deployment,
+        clock,
+        () -> {
+          stopped.add(program);
+          clock.after(0, again);
+        });
+  }
+
+  /** Frees what can be freed in the middle of a turn, before another engine is made. */
+  void dropLoneEnginesOfStopped() {
+    stopped.forEach(Program::dropLoneEngines);
+  }
+
+  private void suspendStopped() {
+    while (stopped.poll() instanceof Program program) {
+      if (leashed.contains(program)) {
+        suspended.put(program.id(), new Suspended(program.id(), program.stopped().orElseThrow()));
+        drop(program);
+      }
+    }
   }
 
   private void visit(Program program, Fuel fuel) {
     long before = program.leash().work();
     program.workAlone();
     fuel.spend(WORK_A_VISIT + program.leash().work() - before);
-    program
-        .stopped()
-        .ifPresent(
-            reason -> {
-              suspended.put(program.id(), new Suspended(program.id(), reason));
-              drop(program);
-            });
   }
 
   private void start(Deployment deployment, Fuel fuel) {

@@ -137,6 +137,7 @@ final class Program implements Berth {
 
   StatelessPart alone(Read read) {
     if (read.alone == null) {
+      parts.dropLoneEnginesOfStopped();
       read.alone = new StatelessPart(works, read.extract.form(), read.send, this);
     }
     return read.alone;
@@ -165,9 +166,14 @@ final class Program implements Berth {
     return count;
   }
 
-  /** Gives up its engines, and its part in the extracts. */
-  void release() {
+  /** Only once it is stopped. */
+  void dropLoneEngines() {
     lone().forEach(StatelessPart::drop);
+    leash().letGoOfPages();
+  }
+
+  /** Gives up its engines, and its part in the extracts. */
+  void release() { lone().forEach(StatelessPart::drop);
     reads.forEach(read -> parts.extracts().remove(read.extract, this));
     if (stateful != null) {
       stateful.drop();

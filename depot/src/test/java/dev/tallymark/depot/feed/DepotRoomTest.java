@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,9 +67,29 @@ class DepotRoomTest {
   @Test
   void soDoTheRulesOfManySmallEngines() {
     String tests = repeated(200, i -> ", n != " + -i);
-    IntStream.range(0, 150).forEach(i -> add(HEAD + LAST + tests + ", t != " + i + "."));
+    IntStream.range(0, 200).forEach(i -> add(HEAD + LAST + tests + ", t != " + i + "."));
 
-    assertThat(run(kennel(), 2).suspended()).hasSizeBetween(1, 140);
+    assertThat(run(kennel(), 2).suspended()).hasSizeBetween(1, 190);
+  }
+
+  /** The thread of a higher lane may stop it, and must touch nothing of this lane's. */
+  @Test
+  void aProgramThatIsStoppedAsksForATurnOnItsOwnThread() {
+    add(HEAD + LAST + ".");
+    var turnsAskedFor = new int[1];
+    Works works = Works.of(host, GENESIS, "d000", Lane.NORMAL, new OneEntry(2), () -> 1);
+    var parts = new Parts(works, kennel(), () -> turnsAskedFor[0]++, _ -> {});
+    parts.follow(fleet);
+    parts.work();
+    world.run(100);
+    turnsAskedFor[0] = 0;
+
+    requireNonNull(parts.running(fleet.version())).leash().stop("another lane needs its room");
+    assertThat(turnsAskedFor[0]).isZero();
+    world.run(1);
+    assertThat(turnsAskedFor[0]).isOne();
+    parts.work();
+    assertThat(parts.suspended()).hasSize(1);
   }
 
   private static Kennel kennel() {

@@ -78,7 +78,8 @@ public final class StageEngine implements Engine {
   private final @Nullable Port[] streams;
   private final Map<String, Port> received = new HashMap<>();
   private final List<Ticker> tickers = new ArrayList<>();
-  private final ArrayDeque<Input> inbox = new ArrayDeque<>();
+  private ArrayDeque<Input> inbox = new ArrayDeque<>();
+  private int longestInbox;
   private long inboxBytes;
   private Phase phase = Phase.TICK;
   private boolean muted;
@@ -221,11 +222,13 @@ public final class StageEngine implements Engine {
   @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
+    longestInbox = Math.max(longestInbox, inbox.size());
     if (!fixedAreComputed && !computeFixed()) {
       return false;
     }
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
       if (inbox.isEmpty() && !rivalIsDue && !collectsToTheEnd) {
+        shrinkInbox();
         return true;
       }
       if (machine.exhausted()) {
@@ -244,6 +247,14 @@ public final class StageEngine implements Engine {
       }
     }
     return false;
+  }
+
+  /** An empty queue weighs nothing, so it must not keep the array of a long backlog. */
+  private void shrinkInbox() {
+    if (longestInbox > BATCH) {
+      inbox = new ArrayDeque<>();
+      longestInbox = 0;
+    }
   }
 
   private boolean computeFixed() {
