@@ -97,7 +97,7 @@ class NeedlessWaitsTest {
             idle(r, n, w) :- line(r, n), tick(1m, w),
                              !{ route_stop(r, d), scan{route: r, depot: d, at: t}, bucket(t, 1m) = w }.
             .decl idlers(minute: time, n: number) .output idlers
-            idlers(w, k) :- tick(1m, w), k = count : { idle("none", _, w) }.
+            idlers(w, k) :- w = range(0, 1200) * 1m, k = count : { idle("none", _, w) }.
             """
                 .formatted(waitingRows));
     several.closeOneStream("dispatch", closed, "d000");
