@@ -299,6 +299,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
+- [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
 - [M3: the suspicions about recovery and load](m3-recovery-and-load.md)

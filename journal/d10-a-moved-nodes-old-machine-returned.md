@@ -16,3 +16,5 @@ as if nobody had replaced them, and in that case they must serve, since a depot 
 They stop when they reach any node that knows of the move, and they delete nothing. The runbook's "Facts that an old copy took" gives their facts to the real log, each once, and `PutBackByHandIT` follows it.
 
 **Attempts to break it.** Reading the greeting with TLS, a move back to the first machine and a reused data directory showed no fault. The case above is `MovesTest.norDoThoseOfTwoMembersThatWereMovedAtOnce`, a known bug.
+
+The argument was checked again, and stands for old machines that are cut off. Those that start with their line up now [ask the twins first](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).

@@ -29,7 +29,8 @@ A change also carried the program's whole history to every depot, which held sev
 Once a history passes 64 KiB, each ended source is now an item of its own, on disk and in news for depots (`SourceItems`), and is sent once. The same depot then went through 59 replacements of 250 KB, and a restart.
 `HistoryRoomTest.aDepotIsSentEachEndedSourceOnceAndKeepsThemAll` shows it. A depot of an older build has such a history without its sources until it is upgraded, so it cannot restore them if every tally node loses its disk meanwhile.
 
-**One thing is open.** A node with an empty disk gets the whole catalog in one message, and may get it from every tally node and from its partner at once.
-With 7 MB of programs, that ended a depot node with 64 MiB of heap, and not one with 128. A fix needs news that comes in pages, which was not tried. `ManyTablesTest.aDepotWithAnEmptyDiskIsSentALargeCatalogInPages` shows it.
+A node with an empty disk got the whole catalog in one message, from every tally node and its partner at once, and again in the reply to each of its requests. With 7 MB of programs, that ended a depot node with 64 MiB of heap.
+News of over 1 MiB to or from a depot is now only offered (`Offers`). The receiver fetches it from one sender, a page at a time, and takes it when all has come (`PageFetch`). A depot lends its copy as its disk has it, so it encodes no long history.
+`PagesTest` and `ManyTablesTest.aDepotWithAnEmptyDiskIsSentALargeCatalogInPages` show it. It costs a round trip for each 256 KiB, three new messages, and trailing fields in three others. A node of an older build is sent whole news as before.
 
 **Attempts to break it.** `SourceItems` was read against a version's number that is used again, a program that is removed and added again, a disk of an earlier build, and a depot that is upgraded in between. Nothing was found.
