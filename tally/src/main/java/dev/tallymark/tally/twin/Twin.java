@@ -314,6 +314,11 @@ public final class Twin {
         .toList();
   }
 
+  /** Whether some receiver cannot be served, since it lacks what an outbox has trimmed. */
+  public boolean refusesSomebody() {
+    return outboxes.all().anyMatch(Outbox::refusesSomebody);
+  }
+
   /**
    * Those of them that its last checkpoint still has, and that the depots might not give again. It
    * makes no new checkpoint meanwhile, so that it can go back to that one if the other twin cannot
