@@ -173,7 +173,8 @@ final class Program implements Berth {
   }
 
   /** Gives up its engines, and its part in the extracts. */
-  void release() { lone().forEach(StatelessPart::drop);
+  void release() {
+    lone().forEach(StatelessPart::drop);
     reads.forEach(read -> parts.extracts().remove(read.extract, this));
     if (stateful != null) {
       stateful.drop();
