@@ -33,18 +33,21 @@ final class Builds {
     this.copy = copy;
   }
 
-void heard(String from, Message.Have have) {
-if (have.showsBuild()) {
-noteCurrent(from);
-} else {
-current.remove(from);
-olderHeardAt.put(from, clock.steadyMillis());
-}
-}
+  void heard(String from, Message.Have have) {
+    if (have.showsBuild()) {
+      noteCurrent(from);
+    } else {
+      current.remove(from);
+      olderHeardAt.put(from, clock.steadyMillis());
+    }
+  }
 
-void noteCurrent(String node) { current.add(node); olderHeardAt.remove(node); }
+  void noteCurrent(String node) {
+    current.add(node);
+    olderHeardAt.remove(node);
+  }
 
-/** Those that take part in the fleet, and were heard lately. */
+  /** Those that take part in the fleet, and were heard lately. */
   List<String> olderNodes() {
     Fleet fleet = copy.fleet();
     return olderHeardAt.entrySet().stream()

@@ -28,9 +28,9 @@ public final class Catalogs {
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
   public static Catalog member(Host machine, Genesis genesis) {
-var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
-var builds = new Builds(machine.clock(), copy);
-Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
+    var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
+    var builds = new Builds(machine.clock(), copy);
+    Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);
     var follower = new Follower(host, copy, offers, builds);
@@ -92,7 +92,7 @@ Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
     var builds = new Builds(host.clock(), copy);
-var offers = new Offers(host, copy, 0);
+    var offers = new Offers(host, copy, 0);
     var fetch = new PageFetch(host, copy);
     var follower = new Follower(host, copy, offers, builds);
     var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy, offers);
@@ -105,7 +105,11 @@ var offers = new Offers(host, copy, 0);
                       from,
                       Message.decode(body),
                       node -> copy.isTally(node) || loan.borrowsFrom(node));
-              if (message instanceof Message.PullPage pull) { offers.send(from, pull); } else if (message instanceof Message.Pull pull && pull.takesPages()) { builds.noteCurrent(from); }
+              if (message instanceof Message.PullPage pull) {
+                offers.send(from, pull);
+              } else if (message instanceof Message.Pull pull && pull.takesPages()) {
+                builds.noteCurrent(from);
+              }
               follower.receiveFromTally(from, message);
               loan.receive(from, message);
             });

@@ -33,7 +33,7 @@ final class Follower implements Catalog {
   private final Host host;
   private final Copy copy;
   private final Offers offers;
-private final Builds builds;
+  private final Builds builds;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -48,7 +48,7 @@ private final Builds builds;
   private boolean syncDue;
 
   Follower(Host host, Copy copy, Offers offers, Builds builds) {
-this.builds = builds;
+    this.builds = builds;
     this.offers = offers;
     this.host = host;
     this.copy = copy;

@@ -19,50 +19,73 @@ sealed interface Message {
    * @param addedIn the reign that added the sender as a tally node, by its own copy, or 0
    * @param takesPages whether it understands an {@link Offer}. Only a depot says so, and not when
    *     it is up to date.
- */
-record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages, Shape shape) implements Message {
-/** How it is written. */
-enum Shape {
-/** Without the last field, as older builds write it. */
-OLDER,
-/** With one byte in place of the fields after the version, if they say nothing. */
-BRIEF,
-FULL
-}
+   */
+  record Have(
+      long version,
+      long history,
+      List<Long> refusedIds,
+      long addedIn,
+      boolean takesPages,
+      Shape shape)
+      implements Message {
+    /** How it is written. */
+    enum Shape {
+      /** Without the last field, as older builds write it. */
+      OLDER,
+      /** With one byte in place of the fields after the version, if they say nothing. */
+      BRIEF,
+      FULL
+    }
 
-Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) { this(version, history, refusedIds, addedIn, takesPages, Shape.FULL); }
+    Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) {
+      this(version, history, refusedIds, addedIn, takesPages, Shape.FULL);
+    }
 
-/** As an older build says it. */
-Have(long version) { this(version, 0, List.of(), 0, false, Shape.OLDER); }
+    /** As an older build says it. */
+    Have(long version) {
+      this(version, 0, List.of(), 0, false, Shape.OLDER);
+    }
 
-/** Every change brings one from every node. Earlier builds of version 3 drop a brief one, and ask again. */
-Have asReceipt() { return new Have(version, history, refusedIds, addedIn, takesPages, Shape.BRIEF); }
+    /**
+     * Every change brings one from every node. Earlier builds of version 3 drop a brief one, and
+     * ask again.
+     */
+    Have asReceipt() {
+      return new Have(version, history, refusedIds, addedIn, takesPages, Shape.BRIEF);
+    }
 
-boolean showsBuild() { return shape != Shape.OLDER; }
+    boolean showsBuild() {
+      return shape != Shape.OLDER;
+    }
 
-private void write(Out out) {
-out.natural(version);
-if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || takesPages || shape == Shape.FULL) {
-out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
-}
-if (showsBuild()) {
-out.flag(takesPages);
-}
-}
+    private void write(Out out) {
+      out.natural(version);
+      if (history != 0
+          || !refusedIds.isEmpty()
+          || addedIn != 0
+          || takesPages
+          || shape == Shape.FULL) {
+        out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
+      }
+      if (showsBuild()) {
+        out.flag(takesPages);
+      }
+    }
 
-private static Have read(In message) {
-long version = message.natural();
-byte[] rest = message.rest();
-if (rest.length <= 1) {
-return new Have(version, 0, List.of(), 0, false, rest.length == 0 ? Shape.OLDER : Shape.BRIEF);
-}
-var in = new In(rest);
-long history = in.fixed();
-List<Long> refusedIds = in.list(In::natural);
-long addedIn = in.fixed();
-Shape shape = in.hasMore() ? Shape.FULL : Shape.OLDER;
-return new Have(version, history, refusedIds, addedIn, in.hasMore() && in.flag(), shape);
-}
+    private static Have read(In message) {
+      long version = message.natural();
+      byte[] rest = message.rest();
+      if (rest.length <= 1) {
+        return new Have(
+            version, 0, List.of(), 0, false, rest.length == 0 ? Shape.OLDER : Shape.BRIEF);
+      }
+      var in = new In(rest);
+      long history = in.fixed();
+      List<Long> refusedIds = in.list(In::natural);
+      long addedIn = in.fixed();
+      Shape shape = in.hasMore() ? Shape.FULL : Shape.OLDER;
+      return new Have(version, history, refusedIds, addedIn, in.hasMore() && in.flag(), shape);
+    }
   }
 
   record News(Delta delta) implements Message {}

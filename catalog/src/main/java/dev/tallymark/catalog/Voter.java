@@ -68,7 +68,7 @@ final class Voter implements Transport {
   private Fleet committed;
 
   Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog, Builds builds) {
-this.builds = builds;
+    this.builds = builds;
     this.herald = herald;
     this.survey = survey;
     this.catalog = catalog;

@@ -64,8 +64,8 @@ class OlderBuildsTest {
   @Test
   void oneThatWasSilentGetsNoNewsOfSuchAPlanUntilItIsUpgraded() {
     cluster.commit(USUAL);
-speakAsOlderBuild();
-old.pause();
+    speakAsOlderBuild();
+    old.pause();
     cluster.world.run(601_000);
     assertThat(cluster.propose(tally, QUOTIENT)).isEqualTo(Outcome.CHANGED);
 
