@@ -190,6 +190,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
 - [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
+- [N15: old nodes were sent what they cannot read](n15-old-nodes-were-sent-what-they-cannot-read.md): such changes wait for the upgrade, and a node that slept gets no news of them.
+- [A table held its readers back while they were planned](a-table-held-its-readers-back.md): the fence stands for 5 s of planning.
 - [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
@@ -200,7 +202,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Waits that were too short](waits-that-were-too-short.md)
 - [Blinding shortened a wait](blinding-shortened-a-wait.md)
 - [A guard halted old depots](a-guard-halted-old-depots.md)
-- [B7: two waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [B7: waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [A start lost rows that wait for nobody](a-start-lost-rows-that-wait-for-nobody.md)
+- [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
+- [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
@@ -232,6 +237,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K28 and K29: two limits that stay, and one that went](k28-k29-limits-that-stay.md): each of the two would need facts that are gone, or would take an answer back.
 - [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
 - [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
+- [P2: a cut-off node served the earlier program of a name](p2-a-name-passed-to-another-program.md): a name is used again only once enough nodes know that it was given up.
 - [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.
 - [M3: Suspicions about versions, tables and promises](m3-versions.md)
 - [W10: a node on an old disk gave the answers of replaced rules](w10-an-old-disk-gave-replaced-rules.md): with no quorum it trusted its own copy of the catalog.
@@ -246,6 +252,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
 - [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
+- [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
+- [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
 - [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
 - [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)
 - [X1: an empty program froze the catalog](x1-an-empty-program-froze-the-catalog.md)
@@ -260,6 +268,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
 - [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
 - [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
+- [A replacement waited for closes that a newcomer had never made](a-replacement-waited-for-a-newcomers-closes.md)
 - [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md)
 - [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
 - [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
@@ -273,6 +282,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N5: the answers of one close filled both twins](n5-one-close-filled-the-heap-with-answers.md): held answers lie in pages, and count against the quota.
 - [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
 - [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.
+- [N19: rules and emptied tables ended depots](n19-rules-and-empty-tables-ended-depots.md): small arrays, compiled rules, guards and restored state.
 - [X5: answers and the audit log filled disks](x5-answers-filled-every-disk.md): nothing looked at the free space.
 - [X6: protected values were read by guessing](x6-protected-values-were-read-by-guessing.md): guesses were bounded for one program only, and a cap saw only whole values.
 - [X7: `why` used up the critical program's cap](x7-why-used-up-a-programs-cap.md): a question was charged to the program that it was about.
@@ -292,6 +302,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
+- [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
 - [M3: the suspicions about recovery and load](m3-recovery-and-load.md)

@@ -16,3 +16,6 @@ A depot that had facts but had not closed yet had no say either, so another's wr
 What is left is a fleet in which only one depot has anything, and there nobody can tell that its time is wrong.
 
 The round of reports also put each step of expiry off by a tick or two, so that the reproduction of N7 could miss its five seconds. A depot now goes on as soon as the catalog allows (`theAgreementOfTheDepotsTakesNoFurtherTicks`).
+
+That was not enough on a loaded machine. A depot still waited for a tick before it reported a close, and for another before it read the twins' answers. And its first question to the twins was mostly dropped, since its feed had not yet followed the very change that let the facts expire.
+All three waits are gone (`norDoesAnyOtherPartOfAStepOfExpiry`). What must be true before a fact expires has not changed.

@@ -7,14 +7,20 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
+import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.PlanBodies;
+import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a fleet to version {@code to} from any version since {@code from}: it has the last value of
@@ -45,6 +52,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final String KEY = "b";
   private static final char TABLE = 'r';
   private static final char FENCE = 'f';
+  private static final char REMOVED_NAME = 'u';
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
@@ -71,6 +79,29 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         .filter(item -> item.charAt(0) == PROGRAM)
         .map(item -> item.substring(1))
         .toList();
+  }
+
+  /** Whether the node must not have this news while it runs an older build. */
+  boolean hasNoveltyFor(String node) {
+    return items.entrySet().stream()
+        .filter(item -> item.getValue().length > 0)
+        .anyMatch(item -> isNovelty(item.getKey().charAt(0), new In(item.getValue()), node));
+  }
+
+  private static boolean isNovelty(char kind, In item, String node) {
+    return switch (kind) {
+      case PROGRAM -> Novelty.isIn(Deployment.read(item));
+      case TABLE -> Novelty.isIn(StaticTable.read(item));
+      case SITE -> {
+        Site site = Forms.readSite(item);
+        yield site.nodes().contains(node)
+            && site.status()
+                .pauseStage()
+                .filter(stage -> stage != SitePause.Stage.OVER)
+                .isPresent();
+      }
+      default -> false;
+    };
   }
 
   static String programItem(String name) {
@@ -101,9 +132,39 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     changed.replaceAll(
         (item, value) ->
             item.charAt(0) == PROGRAM && value.length > 0
-                ? Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write)
+                ? sharing(
+                    value,
+                    Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write))
                 : value);
     return new Delta(from, to, changed);
+  }
+
+  /** The earlier bytes if they are the same, so that large news is not in memory twice. */
+  static byte[] sharing(byte @Nullable [] earlier, byte[] bytes) {
+    return earlier != null && Arrays.equals(earlier, bytes) ? earlier : bytes;
+  }
+
+  long bytes() {
+    return items.entrySet().stream().mapToLong(Delta::bytesOf).sum();
+  }
+
+  /** In parts that pass this size only by their last item. */
+  List<Delta> inParts(int partBytes) {
+    var parts = new ArrayList<Delta>();
+    long filled = partBytes;
+    for (Map.Entry<String, byte[]> item : items.entrySet()) {
+      if (filled >= partBytes) {
+        parts.add(new Delta(from, to, new TreeMap<>()));
+        filled = 0;
+      }
+      parts.getLast().items.put(item.getKey(), item.getValue());
+      filled += bytesOf(item);
+    }
+    return parts;
+  }
+
+  private static long bytesOf(Map.Entry<String, byte[]> item) {
+    return (long) item.getKey().length() + item.getValue().length;
   }
 
   /** All the nodes that have been removed, if it removes any. */
@@ -135,7 +196,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
             patch(base.blinding().caps(), CAP, DisclosureCap::read)),
         new Revisions(
             patch(base.revisions().tables(), TABLE, StaticTable::read),
-            patch(base.revisions().fences(), FENCE, AnswerFence::read)),
+            patch(base.revisions().fences(), FENCE, AnswerFence::read),
+            new RemovedNames(
+                patch(base.revisions().removed().versions(), REMOVED_NAME, In::natural))),
         membership == null ? base.membership() : Membership.read(new In(membership)));
   }
 
@@ -203,6 +266,12 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         before.revisions().tables(), after.revisions().tables(), TABLE, StaticTable::write, items);
     compare(
         before.revisions().fences(), after.revisions().fences(), FENCE, AnswerFence::write, items);
+    compare(
+        before.revisions().removed().versions(),
+        after.revisions().removed().versions(),
+        REMOVED_NAME,
+        (version, out) -> out.natural(version),
+        items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
     }

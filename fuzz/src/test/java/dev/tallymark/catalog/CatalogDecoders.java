@@ -26,6 +26,7 @@ public final class CatalogDecoders {
     switch (Message.decode(body)) {
       case Message.News news -> news.delta().over(fleet);
       case Message.Reply reply -> reply.delta().over(fleet);
+      case Message.Page page -> page.part().over(fleet);
       default -> {}
     }
   }

@@ -146,7 +146,12 @@ final class Berth {
   void receive(String from, Note note) {
     switch (note) {
       case Note.Ask(long name) ->
-          new Note.Offer(name, fleet.version(), isGood(), store.holdings().orElse(new byte[0]))
+          new Note.Offer(
+                  name,
+                  fleet.version(),
+                  isGood(),
+                  store.holdings().orElse(new byte[0]),
+                  twin != null && !twin.refusesSomebody())
               .send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
@@ -236,13 +241,40 @@ final class Berth {
       search.ask(fleet.tallies());
     }
     Losses.cures(fleet, lacks.lost()).forEach(propose);
-    repair.look(running.isSettled() ? running.suspendedAlone() : List.of(), twins());
+    repair.look(
+        running.isSettled() ? running.suspendedAlone() : List.of(),
+        running.isSettled() && running.refusesSomebody(),
+        twins());
+    List<Long> overdue = repair.takeOverdue();
     // A fresh evaluation would lack what a site that is written off had sent.
     if (fleet.sites().values().stream().noneMatch(Site::isWrittenOff)) {
-      List<Long> overdue = repair.takeOverdue();
       Losses.cures(fleet, overdue).forEach(propose);
       Losses.partlyExpired(fleet, overdue).forEach(resume);
     }
+    if (!overdue.isEmpty()) {
+      goBackFor(running.keptInCheckpoint().stream().filter(overdue::contains).toList());
+    }
+  }
+
+  /** Starts the twin again from its own checkpoint, which still has these programs. */
+  private void goBackFor(List<Long> programs) {
+    if (!store.isLent() && liftVerdicts(programs)) {
+      LOG.warn("{} goes back to its checkpoint, to run {} again", shard, programs);
+      stop();
+      start();
+    }
+  }
+
+  /** The other twin has gone on with these programs. Says whether any of them may now run here. */
+  private boolean liftVerdicts(List<Long> programs) {
+    boolean any = false;
+    for (Deployment program : fleet.programs().values()) {
+      if (programs.contains(program.id())) {
+        host.watchdog().reconsider(program.mark());
+        any |= host.watchdog().verdict(program.mark()).isEmpty();
+      }
+    }
+    return any;
   }
 
   private void consider(String from, Note.Offer offer) {
@@ -285,6 +317,7 @@ final class Berth {
   }
 
   private void startFromStaged() {
+    twin().map(Twin::suspendedAlone).ifPresent(this::liftVerdicts);
     stop();
     store.installStaged();
     start();

@@ -7,6 +7,8 @@ import dev.tallymark.cli.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,6 +89,18 @@ class AbuseIT {
   }
 
   @Test
+  void norCloseItFarAheadUnderAManualClock() throws Exception {
+    Node depot = cluster.node("d000-a");
+    Node scanner = depot.as(token("scanner-8", "\"depot\", \"depot\": \"d000\""));
+    String through = "{\"through\": %d, \"streams\": [\"customs\"]}";
+    long now = System.currentTimeMillis();
+    for (long days : List.of(2L, 300_000L)) {
+      scanner.insist("POST", "/v1/close", through.formatted(now + days * 86_400_000)).is(400);
+    }
+    scanner.insist("POST", "/v1/close", through.formatted(now + 3_600_000)).is(200);
+  }
+
+  @Test
   void forbiddenCallsTakeLittleOfTheAuditLog() throws Exception {
     Node monitor = admin.as(token("flood", "\"monitor\""));
     for (int i = 0; i < 20; i++) {
@@ -118,6 +132,20 @@ class AbuseIT {
         "its suspension", () -> bob.get("/v1/programs/early").is(200).json().has("suspended"));
     // Its rules must not run as a probe either.
     bob.insist("POST", "/v1/programs/early/why", why("N")).is(403);
+  }
+
+  @Test
+  void aCapAlsoEndsAQuestionThatWasWaitingBeforeIt() throws Exception {
+    Node dan = admin.as(token("dan", "\"analyst\""));
+    String source =
+        HEAD + "o(t, \"7\") :- scan{parcel: p, at: t, signer: \"x\"}, substr(p, 0, 1) = \"7\".";
+    var question =
+        new FutureTask<>(() -> dan.insist("POST", "/v1/ask?through=" + (1L << 53), source));
+    Thread.ofVirtual().start(question);
+    Shell.eventually("its guess", () -> admin.get("/v1/blinding").text().contains("dan"));
+
+    admin.insist("PUT", "/v1/blinding/caps", "{\"author\": \"dan\", \"values\": 0}").is(200);
+    assertThat(question.get(60, TimeUnit.SECONDS).text()).contains("A cap bounds");
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.tallymark.engine.store.Codec;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.engine.wait.Holdups;
+import dev.tallymark.engine.wait.WaitSurvey;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Cut;
@@ -78,7 +79,8 @@ public final class StageEngine implements Engine {
   private final @Nullable Port[] streams;
   private final Map<String, Port> received = new HashMap<>();
   private final List<Ticker> tickers = new ArrayList<>();
-  private final ArrayDeque<Input> inbox = new ArrayDeque<>();
+  private ArrayDeque<Input> inbox = new ArrayDeque<>();
+  private int longestInbox;
   private long inboxBytes;
   private Phase phase = Phase.TICK;
   private boolean muted;
@@ -221,11 +223,13 @@ public final class StageEngine implements Engine {
   @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
+    longestInbox = Math.max(longestInbox, inbox.size());
     if (!fixedAreComputed && !computeFixed()) {
       return false;
     }
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
       if (inbox.isEmpty() && !rivalIsDue && !collectsToTheEnd) {
+        shrinkInbox();
         return true;
       }
       if (machine.exhausted()) {
@@ -244,6 +248,14 @@ public final class StageEngine implements Engine {
       }
     }
     return false;
+  }
+
+  /** An empty queue weighs nothing, so it must not keep the array of a long backlog. */
+  private void shrinkInbox() {
+    if (longestInbox > BATCH) {
+      inbox = new ArrayDeque<>();
+      longestInbox = 0;
+    }
   }
 
   private boolean computeFixed() {
@@ -455,11 +467,34 @@ public final class StageEngine implements Engine {
 
   @Override
   public List<Holdup> holdups(Cut cut) {
+    return firstHoldups(cut).list();
+  }
+
+  @Override
+  public HoldupSearch beginHoldups() {
+    var survey = new WaitSurvey(circuit.decisions.stream().map(Decision::waiting).toList());
+    return new HoldupSearch() {
+      @Override
+      public boolean run(long fuel) {
+        machine.refuel(RECHECK_FUEL);
+        return survey.run(fuel);
+      }
+
+      @Override
+      public List<Holdup> holdups(Cut cut) {
+        Holdups holdups = firstHoldups(cut);
+        survey.addTo(holdups);
+        return holdups.list();
+      }
+    };
+  }
+
+  private Holdups firstHoldups(Cut cut) {
     machine.refuel(RECHECK_FUEL);
     circuit.decisions.forEach(Decision::dropRefuted);
     var holdups = new Holdups(cut);
     circuit.decisions.forEach(decision -> decision.waiting().holdups(holdups));
-    return holdups.list();
+    return holdups;
   }
 
   @Override
@@ -569,6 +604,11 @@ public final class StageEngine implements Engine {
       bytes += holder.unpagedBytes();
     }
     return bytes;
+  }
+
+  @Override
+  public long basicCodeBytes() {
+    return machine.basicCodeBytes();
   }
 
   private long heldBytes() {

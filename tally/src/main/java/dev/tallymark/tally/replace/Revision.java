@@ -17,6 +17,11 @@ interface Revision {
   /** The static relation that gets a new table, or nothing. */
   String relation();
 
+  /** Whether event time is known to be the time of day. */
+  default boolean wallClock() {
+    return false;
+  }
+
   /** The outcome, if the catalog alone decides it, as for a request that is made again. */
   Optional<ReplaceOutcome> settledBy(Fleet fleet);
 
