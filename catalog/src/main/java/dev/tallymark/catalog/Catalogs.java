@@ -103,6 +103,8 @@ public final class Catalogs {
                       node -> copy.isTally(node) || loan.borrowsFrom(node));
               if (message instanceof Message.PullPage pull) {
                 offers.send(from, pull);
+              } else if (fetch.isUnderWay()) {
+                offers.withdrawAll(); // they are out of date, and their room is needed
               }
               follower.receiveFromTally(from, message);
               loan.receive(from, message);

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -134,7 +135,9 @@ final class Copy {
     if (delta.from() <= version() && version() < delta.to()) {
       // It may come from a depot, and a twin cannot run a program from the digest of its plan.
       Delta full = delta.withPlansFrom(fleet);
-      advance(full, full.over(full.isWhole() ? genesis : fleet));
+      // A plan equals its digest, so a tally node could lose a body by sharing.
+      Map<String, Deployment> held = isOfADepot() ? fleet.programs() : Map.of();
+      advance(full, full.over(full.isWhole() ? genesis : fleet, held));
     }
   }
 

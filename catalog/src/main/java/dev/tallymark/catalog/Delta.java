@@ -118,6 +118,11 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     return earlier != null && Arrays.equals(earlier, bytes) ? earlier : bytes;
   }
 
+  private static Deployment sharing(Map<String, Deployment> held, Deployment program) {
+    Deployment earlier = held.getOrDefault(program.name(), program);
+    return earlier.equals(program) ? earlier : program;
+  }
+
   long bytes() {
     return items.entrySet().stream().mapToLong(Delta::bytesOf).sum();
   }
@@ -149,6 +154,11 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   }
 
   Fleet over(Fleet base) {
+    return over(base, Map.of());
+  }
+
+  /** A program that equals one of those {@code held} is that one, and is not in memory twice. */
+  Fleet over(Fleet base, Map<String, Deployment> held) {
     byte[] key = items.get(KEY);
     byte[] shards = items.get(SHARDS);
     byte[] retention = items.get(RETENTION);
@@ -161,7 +171,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
         patch(
-            base.programs(), PROGRAM, in -> SourceItems.complete(Deployment.read(in), items, base)),
+            base.programs(), PROGRAM, in -> sharing(held, SourceItems.complete(Deployment.read(in), items, base))),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),

@@ -81,6 +81,10 @@ final class Offers {
     return kept.getLast().offer;
   }
 
+  void withdrawAll() {
+    kept.clear();
+  }
+
   /** Only a node that was made the offer knows its name. */
   void send(String to, Message.PullPage pull) {
     for (Kept one : kept) {

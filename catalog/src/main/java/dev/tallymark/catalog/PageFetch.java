@@ -44,6 +44,10 @@ final class PageFetch {
     this.copy = copy;
   }
 
+  boolean isUnderWay() {
+    return current != null;
+  }
+
   /** Gives the whole news in place of its last page, and any other message as it is. */
   Message assemble(String from, Message message, Predicate<String> believed) {
     if (current != null && current.offer.to() <= copy.version()) {

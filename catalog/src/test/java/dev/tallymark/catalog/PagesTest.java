@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import dev.tallymark.node.fleet.Deployment;
 
 import static dev.tallymark.catalog.Cluster.add;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,10 +63,10 @@ class PagesTest {
 
   @Test
   void votersThatHaveLostTheirDisksFetchADepotsInPages() {
-    cluster.tallies.forEach(PagesTest::wipe);
-    assertAllCameInPages();
-    cluster.world.run(5_000);
-    cluster.commit(add("small"));
+    Deployment before = depot.node().current().programs().values().iterator().next();
+    cluster.tallies.forEach(PagesTest::wipe); assertAllCameInPages(); cluster.world.run(5_000); cluster.commit(add("small"));
+    assertThat(cluster.agreesWithin(5_000)).isTrue();
+    assertThat(depot.node().current().programs().get(before.name())).isSameAs(before);
     assertThat(cluster.newest().programs()).hasSize(PROGRAMS + 1);
   }
 

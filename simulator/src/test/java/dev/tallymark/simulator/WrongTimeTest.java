@@ -99,6 +99,21 @@ class WrongTimeTest {
   }
 
   @Test
+  void theFloorStaysDownUntilSomeFactIsOldEnough() {
+    retain(7 * DAY);
+    fleet.close(10 * DAY, "d000", "d001", "d002");
+    fleet.scan("P", "d001", 20 * DAY, "arrive");
+    fleet.close(21 * DAY, "d000", "d001", "d002");
+    fleet.world.run(30_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isEqualTo(Time.NEVER);
+
+    fleet.close(28 * DAY, "d000", "d001", "d002");
+    fleet.world.run(30_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThanOrEqualTo(20 * DAY);
+    assertThat(logStart("d001")).isPositive();
+  }
+
+  @Test
   void theLastOpenDepotCannotExpireTheFactsOfThoseThatHaveLeft() {
     retain(7 * DAY);
     fleet.scan("P", "d002", 1, "arrive");
