@@ -299,6 +299,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
+- [R2: a new fleet refused programs for facts that it had never had](r2-a-new-fleet-refused-programs-for-expired-facts.md)
 - [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
 - [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)

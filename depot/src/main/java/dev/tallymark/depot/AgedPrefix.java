@@ -30,7 +30,6 @@ final class AgedPrefix {
   private long carriedWeight;
   private long end;
   private boolean worthwhile;
- private boolean dropsFacts;
   private boolean done;
 
   /** Once it can carry no more, how far it has looked for something that is due behind its end. */
@@ -60,10 +59,6 @@ final class AgedPrefix {
   /** Not if it has only what an earlier expiry wrote, or expiry would never come to rest. */
   boolean isWorthwhile() {
     return worthwhile;
-  }
-
-  boolean dropsFacts() {
-    return dropsFacts;
   }
 
   /** Whether it ends only because it can carry no more. */
@@ -161,7 +156,9 @@ final class AgedPrefix {
   private boolean takes(Entry.Facts entry, List<Mark> marks) {
     int stream = entry.stream();
     List<byte[]> kept = entry.rows().stream().filter(row -> !isDue(stream, row, marks)).toList();
-    if (kept.isEmpty()) { dropsFacts = true; return true; }
+    if (kept.isEmpty()) {
+      return true;
+    }
     if (kept.stream().anyMatch(row -> isClosed(stream, row, marks))) {
       return false;
     }
@@ -169,8 +166,7 @@ final class AgedPrefix {
       lookedBeyond = OptionalLong.of(end);
       return false;
     }
-    dropsFacts |= kept.size() < entry.rows().size();
- carriedWeight += Entries.weight(kept);
+    carriedWeight += Entries.weight(kept);
     carried.computeIfAbsent(stream, _ -> new ArrayList<>()).addAll(kept);
     return true;
   }

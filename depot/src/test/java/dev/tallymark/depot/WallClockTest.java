@@ -197,10 +197,15 @@ class WallClockTest {
     rig.catalog.apply(new Change.AddTally("t1"));
     rig.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t1")));
     rig.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    long scanned = rig.world.wallMillis() + 1_000;
+    assertThat(rig.append(rig.a, scan("P1", scanned))).isInstanceOf(Depot.Acked.class);
     closeAhead(rig.world.wallMillis() + 100 * HOUR);
     rig.world.run(10_000);
+    assertThat(rig.catalog.fleet().retention().expiredThrough()).isEqualTo(Time.NEVER);
+
+    rig.world.run(HOUR + HOUR / 10);
     assertThat(rig.catalog.fleet().retention().expiredThrough())
-        .isBetween(Rig.START - 2 * HOUR, rig.world.wallMillis() - HOUR);
+        .isBetween(scanned, rig.world.wallMillis() - HOUR);
   }
 
   @Test
