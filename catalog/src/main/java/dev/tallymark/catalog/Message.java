@@ -20,10 +20,71 @@ sealed interface Message {
    * @param takesPages whether it understands an {@link Offer}. Only a depot says so, and not when
    *     it is up to date.
    */
-  record Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages)
+  record Have(
+      long version,
+      long history,
+      List<Long> refusedIds,
+      long addedIn,
+      boolean takesPages,
+      Shape shape)
       implements Message {
+    /** How it is written. */
+    enum Shape {
+      /** Without the last field, as older builds write it. */
+      OLDER,
+      /** With one byte in place of the fields after the version, if they say nothing. */
+      BRIEF,
+      FULL
+    }
+
+    Have(long version, long history, List<Long> refusedIds, long addedIn, boolean takesPages) {
+      this(version, history, refusedIds, addedIn, takesPages, Shape.FULL);
+    }
+
+    /** As an older build says it. */
     Have(long version) {
-      this(version, 0, List.of(), 0, false);
+      this(version, 0, List.of(), 0, false, Shape.OLDER);
+    }
+
+    /**
+     * Every change brings one from every node. Earlier builds of version 3 drop a brief one, and
+     * ask again.
+     */
+    Have asReceipt() {
+      return new Have(version, history, refusedIds, addedIn, takesPages, Shape.BRIEF);
+    }
+
+    boolean showsBuild() {
+      return shape != Shape.OLDER;
+    }
+
+    private void write(Out out) {
+      out.natural(version);
+      if (history != 0
+          || !refusedIds.isEmpty()
+          || addedIn != 0
+          || takesPages
+          || shape == Shape.FULL) {
+        out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
+      }
+      if (showsBuild()) {
+        out.flag(takesPages);
+      }
+    }
+
+    private static Have read(In message) {
+      long version = message.natural();
+      byte[] rest = message.rest();
+      if (rest.length <= 1) {
+        return new Have(
+            version, 0, List.of(), 0, false, rest.length == 0 ? Shape.OLDER : Shape.BRIEF);
+      }
+      var in = new In(rest);
+      long history = in.fixed();
+      List<Long> refusedIds = in.list(In::natural);
+      long addedIn = in.fixed();
+      Shape shape = in.hasMore() ? Shape.FULL : Shape.OLDER;
+      return new Have(version, history, refusedIds, addedIn, in.hasMore() && in.flag(), shape);
     }
   }
 
@@ -51,18 +112,7 @@ sealed interface Message {
     var out = new Out();
     switch (this) {
       case Notice(long version) -> out.octet(0).natural(version);
-      case Have(
-              long version,
-              long history,
-              List<Long> refusedIds,
-              long addedIn,
-              boolean takesPages) -> {
-        out.octet(1).natural(version);
-        if (history != 0 || !refusedIds.isEmpty() || addedIn != 0 || takesPages) {
-          out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
-          out.flag(takesPages);
-        }
-      }
+      case Have have -> have.write(out.octet(1));
       case News(Delta delta) -> delta.write(out.octet(2));
       case Pull(long version, boolean takesPages) -> out.octet(3).natural(version).flag(takesPages);
       case Offer(long name, long from, long to, int pages) ->
@@ -84,13 +134,7 @@ sealed interface Message {
     var in = new In(body);
     return switch (in.octet()) {
       case 0 -> new Notice(in.hasMore() ? in.natural() : 0);
-      case 1 -> {
-        long version = in.natural();
-        yield in.hasMore()
-            ? new Have(
-                version, in.fixed(), in.list(In::natural), in.fixed(), in.hasMore() && in.flag())
-            : new Have(version);
-      }
+      case 1 -> Have.read(in);
       case 2 -> new News(Delta.read(in));
       case 3 -> new Pull(in.natural(), in.hasMore() && in.flag());
       case 4 ->

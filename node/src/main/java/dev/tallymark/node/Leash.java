@@ -81,6 +81,12 @@ public final class Leash {
   private boolean swollen;
   private long excusedBytes;
 
+  /** What its rules take of the node's room for rules, and what they take of its lane's quota. */
+  private long excusedRuleBytes;
+
+  private long weighedRuleBytes;
+  private long excusedSlackBytes;
+
   /** When it last came to rest, or left it. */
   private long since;
 
@@ -117,10 +123,12 @@ public final class Leash {
     }
     try {
       Engine engine = watchdog.watch(mark, 0, () -> Engines.create(setup, sink, room));
-      if (!kennel.admits(engine.stateBytes())) {
+      keepsRules(engine.basicCodeBytes());
+      if (!kennel.admits(engine.stateBytes() + weighedRuleBytes)) {
         stop(
             "a node has no room for its rules and static relations, which take %d KiB; look for long rules, or remove other programs"
-                .formatted(engine.stateBytes() >> 10));
+                .formatted((engine.stateBytes() + weighedRuleBytes) >> 10));
+        letGoOfPages();
         return Optional.empty();
       }
       weigh(stateBytes + engine.stateBytes());
@@ -129,6 +137,15 @@ public final class Leash {
       failed(e);
       return Optional.empty();
     }
+  }
+
+  /**
+   * Its rules take so much more of the heap, beside its state. That counts at its next weighing.
+   */
+  public void keepsRules(long bytes) {
+    long excused = kennel.forRules().exchange(0, bytes);
+    excusedRuleBytes += excused;
+    weighedRuleBytes += bytes - excused;
   }
 
   /** Where an engine of the program must keep its state. */
@@ -235,12 +252,19 @@ public final class Leash {
     room.moveToDisk(kennel.bytesToMove());
     long onDisk = room.diskBytes();
     // An engine keeps many of the pages that it has emptied, and its size leaves those out.
+    long slack = onDisk == 0 ? Math.max(0, room.heapBytes() + room.smallArrayBytes() - bytes) : 0;
+    excusedSlackBytes =
+        kennel.forSlack().exchange(excusedSlackBytes, Math.min(slack, PARTLY_FILLED_BYTES));
     long onHeap =
         onDisk == 0
-            ? Math.max(bytes, room.heapBytes() - PARTLY_FILLED_BYTES)
-            : room.heapBytes() + unpaged.getAsLong();
+            ? bytes + slack - excusedSlackBytes
+            : room.heapBytes() + Math.max(room.smallArrayBytes(), unpaged.getAsLong());
     kennel.weigh(
-        this, onHeap, onDisk, bytes - explainedBytes, Math.max(0, onHeap + onDisk - bytes));
+        this,
+        onHeap + weighedRuleBytes,
+        onDisk,
+        bytes + weighedRuleBytes - explainedBytes,
+        Math.max(0, onHeap + onDisk - bytes));
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
     if (swelling > 0 || swollen) {
       kennel.swollen(this, swelling, multiple);
@@ -317,9 +341,16 @@ public final class Leash {
     }
   }
 
+  /** It is stopped, and the heap of an engine that is dropped must be free before its release. */
+  public void letGoOfPages() {
+    room.stopMoving();
+  }
+
   /** Its state has been dropped, and is never touched again. */
   public void release() {
     var _ = queue(0);
+    excusedRuleBytes = kennel.forRules().exchange(excusedRuleBytes, 0);
+    excusedSlackBytes = kennel.forSlack().exchange(excusedSlackBytes, 0);
     kennel.release(this);
     room.vacate();
   }
