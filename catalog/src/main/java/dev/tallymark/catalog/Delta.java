@@ -197,7 +197,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
         patch(
-            base.programs(), PROGRAM, in -> sharing(held, SourceItems.complete(Deployment.read(in), items, base))),
+            base.programs(),
+            PROGRAM,
+            in -> sharing(held, SourceItems.complete(Deployment.read(in), items, base))),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),

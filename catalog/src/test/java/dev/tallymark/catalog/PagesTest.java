@@ -1,5 +1,4 @@
 package dev.tallymark.catalog;
-import dev.tallymark.node.fleet.Deployment;
 
 import static dev.tallymark.catalog.Cluster.add;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,7 +64,10 @@ class PagesTest {
   @Test
   void votersThatHaveLostTheirDisksFetchADepotsInPages() {
     Deployment before = depot.node().current().programs().values().iterator().next();
-    cluster.tallies.forEach(PagesTest::wipe); assertAllCameInPages(); cluster.world.run(5_000); cluster.commit(add("small"));
+    cluster.tallies.forEach(PagesTest::wipe);
+    assertAllCameInPages();
+    cluster.world.run(5_000);
+    cluster.commit(add("small"));
     assertThat(cluster.agreesWithin(5_000)).isTrue();
     assertThat(depot.node().current().programs().get(before.name())).isSameAs(before);
     assertThat(cluster.newest().programs()).hasSize(PROGRAMS + 1);
