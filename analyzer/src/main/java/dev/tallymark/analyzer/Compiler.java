@@ -46,7 +46,29 @@ public final class Compiler {
   /** A plan that is right only on the facts of its look-back, and the analysis behind it. */
   public record Compiled(Analysis analysis, Plan plan, LookBack lookBack) {}
 
-  record Run(Analysis analysis, StartPoint startPoint) {}
+  /** {@code own} are the version's rules as they were written. */
+  record Run(Analysis own, Analysis analysis, StartPoint startPoint) {}
+
+  /** Plans the rules that are made from one program. */
+  private static final class Planning {
+    private final Analysis written;
+    private final Layout layout;
+    private Optional<Boolean> isAccepted = Optional.empty();
+
+    Planning(Analysis written, Layout layout) {
+      this.written = written;
+      this.layout = layout;
+    }
+
+    Result<Plan> plan(Analysis made) {
+      return Planner.plan(made, layout, () -> !made.program().equals(written.program()) && isAccepted());
+    }
+
+    private boolean isAccepted() {
+      isAccepted = isAccepted.or(() -> Optional.of(Planner.plan(written, layout).value().isPresent()));
+      return isAccepted.orElseThrow();
+    }
+  }
 
   private Compiler() {}
 
@@ -75,7 +97,7 @@ public final class Compiler {
       IntFunction<Schema> revisions) {
     return Language.check(schema, source)
         .then(program -> analyzeRun(program, startPoint, revisions))
-        .then(run -> plan(run.analysis, layout, run.startPoint));
+        .then(run -> plan(run, layout, run.startPoint));
   }
 
   private static Result<Run> analyzeRun(
@@ -97,7 +119,7 @@ public final class Compiler {
     RunScope scope = startPoint.scope();
     Result<Analysis> own = Analyzer.analyze(ScopedProgram.of(program, scope));
     if (scope.predecessors().isEmpty() || own.value().isEmpty()) {
-      return own.then(analysis -> Result.of(new Run(analysis, startPoint), List.of()));
+      return own.then(analysis -> Result.of(new Run(analysis, analysis, startPoint), List.of()));
     }
     var handover = new Handover(own.orElseThrow(), startPoint);
     for (Predecessor one : scope.predecessors()) {
@@ -116,7 +138,7 @@ public final class Compiler {
     var narrowed =
         new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
     return (handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program()))
-        .then(analysis -> Result.of(new Run(analysis, narrowed), List.of()));
+        .then(analysis -> Result.of(new Run(own.orElseThrow(), analysis, narrowed), List.of()));
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */
@@ -158,9 +180,9 @@ public final class Compiler {
             .then(
                 analysis ->
                     startPoint.scope().predecessors().isEmpty()
-                        ? Result.of(new Run(analysis, startPoint), List.of())
+                        ? Result.of(new Run(analysis, analysis, startPoint), List.of())
                         : analyzeRun(checked.orElseThrow(), startPoint, revisions))
-            .then(run -> plan(run.analysis, layout, run.startPoint));
+            .then(run -> plan(run, layout, run.startPoint));
     return new Result<>(
         result
             .value()
@@ -178,28 +200,30 @@ public final class Compiler {
    * Whoever runs the plan must still drop the answers that are stamped up to its start, or after
    * its end. Either all derivations of a row are dropped so, or none is.
    */
-  static Result<Compiled> plan(Analysis whole, Layout layout, StartPoint startPoint) {
+  static Result<Compiled> plan(Run run, Layout layout, StartPoint startPoint) {
+    Analysis whole = run.analysis;
+    var planning = new Planning(run.own, layout);
     long until = startPoint.scope().until();
     if ((until == Time.FOR_EVER && startPoint.start() == Time.NEVER)
         || ExactStamps.holdFor(whole)) {
-      return planFromStart(whole, layout, startPoint);
+      return planFromStart(whole, planning, startPoint);
     }
     Result<Analysis> ended =
         until == Time.FOR_EVER
             ? Result.of(whole, List.of())
             : Analyzer.analyzeGuarded(EndGuards.apply(whole, until));
-    return ended.then(analysis -> planInexact(analysis, layout, startPoint));
+    return ended.then(analysis -> planInexact(analysis, planning, startPoint));
   }
 
   private static Result<Compiled> planInexact(
-      Analysis whole, Layout layout, StartPoint startPoint) {
+      Analysis whole, Planning planning, StartPoint startPoint) {
     if (startPoint.start() == Time.NEVER) {
-      return planFromStart(whole, layout, startPoint);
+      return planFromStart(whole, planning, startPoint);
     }
     if (StartGuards.onlyStreams(whole)) {
       RestrictedProgram restricted = RestrictedProgram.of(whole, startPoint);
       if (restricted.lookBack().earliest() > startPoint.start()) {
-        return plan(whole, layout, restricted);
+        return plan(whole, planning, restricted);
       }
     }
     Program linear = LinearizeClosures.apply(whole.program());
@@ -208,20 +232,20 @@ public final class Compiler {
             ? whole
             : Analyzer.analyzeGuarded(linear).value().orElse(whole);
     return Analyzer.analyzeGuarded(StartGuards.apply(plain, startPoint.start()))
-        .then(guarded -> planFromStart(guarded, layout, startPoint));
+        .then(guarded -> planFromStart(guarded, planning, startPoint));
   }
 
   private static Result<Compiled> planFromStart(
-      Analysis whole, Layout layout, StartPoint startPoint) {
-    Result<Compiled> restricted = plan(whole, layout, RestrictedProgram.of(whole, startPoint));
+      Analysis whole, Planning planning, StartPoint startPoint) {
+    Result<Compiled> restricted = plan(whole, planning, RestrictedProgram.of(whole, startPoint));
     // The analyses have limits, so a guard could be what makes one of them give up.
     return restricted.value().isPresent() || startPoint.start() == Time.NEVER
         ? restricted
-        : plan(whole, layout, RestrictedProgram.readingEverything(whole, startPoint));
+        : plan(whole, planning, RestrictedProgram.readingEverything(whole, startPoint));
   }
 
   private static Result<Compiled> plan(
-      Analysis whole, Layout layout, RestrictedProgram restricted) {
+      Analysis whole, Planning planning, RestrictedProgram restricted) {
     Optional<Analysis> analyzed =
         restricted.program().equals(whole.program())
             ? Optional.of(whole)
@@ -231,7 +255,7 @@ public final class Compiler {
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->
-                Planner.plan(analysis, layout)
+                planning.plan(analysis)
                     .then(
                         plan ->
                             Result.of(

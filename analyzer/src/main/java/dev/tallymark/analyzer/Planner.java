@@ -1,4 +1,5 @@
 package dev.tallymark.analyzer;
+import java.util.function.BooleanSupplier;
 
 import dev.tallymark.analyzer.blind.Blinding;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
@@ -45,15 +46,20 @@ public final class Planner {
   private Planner() {}
 
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
+    return plan(analysis, layout, () -> false);
+  }
+
+  /** For rules that were made from a program, of which {@code isAccepted} says whether it has a plan. */
+  static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
-            .then(_ -> Blinding.plan(analysis, layout, Planner::planOnValues))
+            .then(_ -> Blinding.plan(analysis, layout, Planner::planOnValues, isAccepted))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
             && layout instanceof Layout.Fleet(int shards, LocalWork asked)
             && asked == LocalWork.ON_SHARDS
-        ? plan(analysis, new Layout.Fleet(shards))
+        ? plan(analysis, new Layout.Fleet(shards), isAccepted)
         : plan;
   }
 

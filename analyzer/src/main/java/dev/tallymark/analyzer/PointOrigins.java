@@ -42,7 +42,7 @@ final class PointOrigins {
     for (Rule rule : rewritten.rules()) {
       for (Point point : Literals.points(rule.body())) {
         if (bySpan.get(point.span()) instanceof Point origin
-            && origin.outer().equals(point.outer())) {
+            && point.outer().containsAll(origin.outer())) {
           origins.putIfAbsent(point, origin);
         }
       }

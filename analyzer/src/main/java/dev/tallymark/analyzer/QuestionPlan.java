@@ -29,14 +29,12 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
     return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
         .then(
             run ->
-                plan(
-                    run.analysis(),
-                    layout,
+                plan(run, layout,
                     kept(run.analysis(), run.startPoint(), expiredThrough)));
   }
 
-  private static Result<QuestionPlan> plan(Analysis analysis, Layout layout, StartPoint covered) {
-    return Compiler.plan(analysis, layout, FirstFact.narrow(analysis, covered))
+  private static Result<QuestionPlan> plan(Compiler.Run run, Layout layout, StartPoint covered) {
+    return Compiler.plan(run, layout, FirstFact.narrow(run.analysis(), covered))
         .then(compiled -> Result.of(new QuestionPlan(compiled, covered), List.of()));
   }
 

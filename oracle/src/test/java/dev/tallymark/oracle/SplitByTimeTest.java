@@ -104,6 +104,28 @@ class SplitByTimeTest {
     assertThat(failures.stream().limit(1)).isEmpty();
   }
 
+  /** The guard of a start joins the threshold's members to the rule, away from the depots. */
+  @Test
+  void aThresholdMayTestABlindedValueOfItsRule() {
+    for (String rule :
+        List.of(
+            "pack{at: t, item: i, container: p}, count : { quota(i, _), move{at: u}, t < u, u < t + 5 } >= 1",
+            "scan{parcel: p, at: t}, count : { move{at: u}, t < u, u < t + 5, p != \"a\" } >= 2",
+            "quota(p, _), count : { move{parcel: p, at: t}, !{ named(p, u), u < t } } >= 1")) {
+      String program =
+          """
+          .decl named(p: symbol, t: time)
+          named("a", t) :- scan{at: t}.
+          .decl out(p: symbol) .output out
+          out(p) :- %s.
+          """;
+      for (long seed = 0; seed < 10; seed++) {
+        check(RandomCases.blinded(RandomCases.around(program.formatted(rule), seed)), seed);
+      }
+    }
+    assertThat(failures.stream().limit(1)).isEmpty();
+  }
+
   @Test
   void aGuardAgreesWithAWaitThatLeavesSixtyFourBits() {
     String program =

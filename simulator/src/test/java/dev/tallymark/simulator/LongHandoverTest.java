@@ -102,7 +102,7 @@ class LongHandoverTest {
   }
 
   @Test
-  @KnownBug("a blinded value cannot be matched with an open one")
+  
   void orOneThatItCountsTheRowsOfATableFor() {
     Schema schema = Language.schema(new Source("schema", RandomCases.BLINDED_SCHEMA)).orElseThrow();
     String rules =

@@ -40,7 +40,7 @@ class MixedColumnQuestionsTest {
   }
 
   @Test
-  @KnownBug("blinded-computed")
+  
   void aRuleMayCountTheRowsThatATableHasForAParcel() {
     Deployment program =
         fleet.deploy(

@@ -1,4 +1,5 @@
 package dev.tallymark.tally;
+import java.util.function.BiConsumer;
 
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
@@ -23,11 +24,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a new plan, from its last progress on, to each run that an earlier build may have planned
- * wrongly. That build could not read the new plan, so this waits until every node is upgraded.
+ * wrongly. That build could not read the new plan, so this waits until every node is upgraded. A
+ * run whose answers could be false is suspended until then, and for good if it can get no new plan.
  */
 final class OutdatedPlans {
   private static final Logger LOG = LoggerFactory.getLogger(OutdatedPlans.class);
   private static final long LOOK_MILLIS = 1_000;
+
+  private static final String UNSAFE =
+      "an earlier version of Tallymark planned it with waits that may be too short. It goes on with a"
+          + " new plan once every node is upgraded, unless facts that it needs have expired or are"
+          + " written off. Then add it again with a later `start`, or with a `since`";
 
   /** A run keeps this when it is resumed or moved with the same plan. */
   private record Planning(long origin, int version, long start, Optional<StoredPlan> plan) {
@@ -42,7 +49,10 @@ final class OutdatedPlans {
   private final Witnesses witnesses;
   private final ProgramRestarts restarts;
   private final Alarm looking;
+  private final BiConsumer<Deployment, String> stopEverywhere;
+  private final Alarm stopping;
   private final Set<Planning> outdated = new HashSet<>();
+  private final Set<Planning> unsafe = new HashSet<>();
 
   /** The ids of the runs that keep their plans, of which the log has been told. */
   private final Set<Long> kept = new HashSet<>();
@@ -55,7 +65,9 @@ final class OutdatedPlans {
       Genesis genesis,
       Catalog catalog,
       Witnesses witnesses,
-      ProgramRestarts restarts) {
+      ProgramRestarts restarts, BiConsumer<Deployment, String> stopEverywhere) {
+this.stopEverywhere = stopEverywhere;
+stopping = new Alarm(clock, this::stopUnsafeRuns);
     this.genesis = genesis;
     this.catalog = catalog;
     this.witnesses = witnesses;
@@ -63,7 +75,7 @@ final class OutdatedPlans {
     looking = new Alarm(clock, this::replan);
   }
 
-  void add(Deployment run) {
+  void add(Deployment run, boolean isUnsafe) {
     LOG.warn(
         "{} has the plan of an earlier build, which may give wrong answers or miss some."
             + " It gets a new one once every node is upgraded and has replied",
@@ -77,6 +89,19 @@ final class OutdatedPlans {
       witnesses.awaitEveryNode(this::replan);
     }
     outdated.add(Planning.of(run));
+    if (isUnsafe) {
+      unsafe.add(Planning.of(run));
+      stopping.within(0);
+    }
+  }
+
+  /** It is repeated, since an order can be lost, and a run can be resumed with the same plan. */
+  private void stopUnsafeRuns() {
+    List<Deployment> runs = catalog.current().runs().filter(run -> unsafe.contains(Planning.of(run))).toList();
+    runs.forEach(run -> stopEverywhere.accept(run, UNSAFE));
+    if (!runs.isEmpty()) {
+      stopping.within(LOOK_MILLIS);
+    }
   }
 
   private void replan() {

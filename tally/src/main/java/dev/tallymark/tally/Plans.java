@@ -99,7 +99,7 @@ final class Plans {
    * that only here is {@code outdated} told of the runs that an earlier build may have planned
    * wrongly.
    */
-  void replanWhereNeeded(Fleet fleet, Consumer<Deployment> outdated) {
+  void replanWhereNeeded(Fleet fleet, OutdatedPlans outdated) {
     compiler.after(
         0,
         () -> {
@@ -109,7 +109,7 @@ final class Plans {
   }
 
   /** On a thread of its own, since one run can take many seconds and new plans must not wait. */
-  private void findOutdated(List<Deployment> runs, Consumer<Deployment> outdated) {
+  private void findOutdated(List<Deployment> runs, OutdatedPlans outdated) {
     if (runs.isEmpty()) {
       return;
     }
@@ -119,7 +119,8 @@ final class Plans {
           0,
           () -> {
             if (!QuestionName.isQuestion(run.name()) && CompiledProgram.isOutdated(run, genesis)) {
-              node.after(0, () -> outdated.accept(run));
+              boolean unsafe = CompiledProgram.isUnsafe(run, genesis);
+node.after(0, () -> outdated.add(run, unsafe));
             }
           });
     }

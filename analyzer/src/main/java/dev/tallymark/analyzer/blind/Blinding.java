@@ -1,4 +1,7 @@
 package dev.tallymark.analyzer.blind;
+import dev.tallymark.language.core.Type;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
@@ -52,15 +55,24 @@ public final class Blinding {
 
   private Blinding() {}
 
-  public static Result<Plan> plan(Analysis analysis, Layout layout, Planning planning) {
+  /**
+   * @param isAccepted whether the rules were made from a program that has a plan. Guards and copies can
+   *     move its work away from the depots, and further rewrites then move the tests back.
+   */
+  public static Result<Plan> plan(Analysis analysis, Layout layout, Planning planning, BooleanSupplier isAccepted) {
     Result<Plan> plain = planning.plan(analysis, layout);
     if (plain.value().filter(Blinding::readsBlindedColumns).isEmpty()) {
       return plain;
     }
     if (layout instanceof Layout.Fleet fleet) {
-      return forFleet(plain, analysis, fleet, planning);
+      Result<Plan> usual = forFleet(plain, analysis, fleet, planning);
+      return usual.value().isPresent() || !isAccepted.getAsBoolean()
+          ? usual
+          : checked(Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther), fleet, planning)
+              .filter(plan -> plan.value().isPresent())
+              .orElse(usual);
     }
-    return plan(analysis, SEVERAL_SHARDS, planning)
+    return plan(analysis, SEVERAL_SHARDS, planning, isAccepted)
         .then(_ -> Result.of(MarkTokens.none(plain.orElseThrow()), List.of()));
   }
 
@@ -128,6 +140,7 @@ public final class Blinding {
         }
       }
       values.keySet().retainAll(secrets);
+      values.putAll(namedNumbers(rule, blinded));
       rules.add(Substitution.of(values).apply(rule));
     }
     return new Program(
@@ -138,14 +151,48 @@ public final class Blinding {
         program.directives());
   }
 
+  /** A number counts as blinded once it meets a blinded value, but a constant tells nothing. */
+  private static Map<Term.Variable, Term> namedNumbers(Rule rule, BlindedColumns blinded) {
+    Set<Term.Variable> secrets = blinded.variables(rule.body());
+    var literals = new ArrayList<>(rule.body());
+    Literals.points(rule.body()).forEach(point -> literals.addAll(point.body()));
+    for (Literal literal : literals) {
+      if (literal instanceof Literal.Aggregate aggregate) {
+        secrets.remove(aggregate.result());
+      } else if (literal instanceof Literal.Range range) {
+        secrets.remove(range.value());
+      }
+    }
+    var numbers = new HashMap<Term.Variable, Term>();
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Comparison(var operator, Term.Variable variable, Term.Numeric number, _)
+          && operator == Literal.Operator.EQUAL
+          && number.type() == variable.type()
+          && number.type() != Type.FLOAT
+          && secrets.contains(variable)) {
+        numbers.put(variable, number);
+      }
+    }
+    return numbers;
+  }
+
   private static Result<Plan> markAndCheck(Plan plan) {
     return TokenCheck.check(MarkTokens.apply(plan));
   }
 
   /** A program with the same outputs, in which constants and functors meet only single facts. */
   private static Program rewritten(Program program) {
+    return rewritten(program, new Namespace(program), program.rules().stream().map(Blinding::unified).toList());
+  }
+
+  private static Program rewrittenFurther(Program program) {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
+    return rewritten(program, names, HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names));
+  }
+
+  private static Program rewritten(Program program, Namespace names, List<Rule> first) {
+    List<Rule> rules = first;
     long mostAtoms = MOST_GROWTH * atomsIn(rules);
     for (int round = 0;
         round < MOST_ROUNDS && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);

@@ -1,4 +1,5 @@
 package dev.tallymark.analyzer.blind;
+import dev.tallymark.analyzer.ir.Literals;
 
 import dev.tallymark.analyzer.blind.ListedValues.Listing;
 import dev.tallymark.analyzer.ir.Substitution;
@@ -33,14 +34,26 @@ final class MatchListedValues {
   private final BlindedColumns blinded;
   private final List<Rule> rewritten = new ArrayList<>();
 
-  private MatchListedValues(Program program, Namespace names) {
+  /** Whether a static atom lists a variable even for a blinded atom beside it, where a token would not do. */
+  private final boolean listsBeside;
+
+  private MatchListedValues(Program program, Namespace names, boolean listsBeside) {
+    this.listsBeside = listsBeside;
     this.names = names;
     feeds = Feeds.of(program);
     blinded = BlindedColumns.of(program);
   }
 
   static List<Rule> apply(List<Rule> rules, Namespace names) {
-    var pass = new MatchListedValues(names.program(rules), names);
+    return apply(rules, names, false);
+  }
+
+  static List<Rule> whereTheyMeetOpenOnes(List<Rule> rules, Namespace names) {
+    return apply(rules, names, true);
+  }
+
+  private static List<Rule> apply(List<Rule> rules, Namespace names, boolean listsBeside) {
+    var pass = new MatchListedValues(names.program(rules), names, listsBeside);
     for (Rule rule : rules) {
       List<Literal> body = pass.rewrite(rule.body(), List.of(), Set.of());
       pass.rewritten.add(new Rule(rule.head(), body, rule.span()));
@@ -65,7 +78,8 @@ final class MatchListedValues {
           continue;
         }
         Optional<List<Listing>> listings =
-            ListedValues.of(variable, binders, feeds, blinded, names);
+            ListedValues.of(variable, binders, feeds, blinded, names)
+ .or(() -> listsBeside && meetsAnOpenColumn(variable, body) ? ListedValues.of(variable, body, feeds, blinded, names) : Optional.empty());
         if (listings.isPresent()) {
           Variable token = names.fresh(variable.name(), variable.type());
           replacements.put(variable, token);
@@ -87,6 +101,11 @@ final class MatchListedValues {
     }
     result.addAll(pairs);
     return List.copyOf(result);
+  }
+
+  private boolean meetsAnOpenColumn(Variable variable, List<Literal> body) {
+    return Literals.atoms(body).stream()
+        .anyMatch(atom -> !feeds.fixed(atom) && atom.arguments().contains(variable) && !blinded.in(atom).contains(variable));
   }
 
   private Atom replace(Atom atom, Map<Variable, Variable> replacements) {

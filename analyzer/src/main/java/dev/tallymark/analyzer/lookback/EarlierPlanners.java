@@ -1,4 +1,20 @@
 package dev.tallymark.analyzer.lookback;
+import java.util.Set;
+import java.util.HashMap;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.Planner;
+import dev.tallymark.analyzer.Analyzer;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.List;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Printer;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
@@ -23,6 +39,86 @@ public final class EarlierPlanners {
     boolean isCut = startPoint.start() != Time.NEVER || startPoint.scope().until() != Time.FOR_EVER;
     return written.rules().stream().anyMatch(EarlierPlanners::hasUnusualTimes)
         || (isCut && !ExactStamps.holdFor(analysis));
+  }
+
+  /**
+   * Whether a stored plan may give false answers, or omit some that were not final at its start.
+   * False if this build makes no plan to hold it against.
+   */
+  public static boolean mayBeUnsafe(Program written, Plan stored, Layout layout, StartPoint startPoint) {
+    RunScope scope = startPoint.scope();
+    if (!scope.predecessors().isEmpty()
+        || hasGuards(stored, startPoint)
+        || !(Analyzer.analyze(ScopedProgram.of(written, scope)).value().orElse(null) instanceof Analysis analysis)) {
+      // Handovers and guards came with the fixes of those faults.
+      return false;
+    }
+    return (scope.until() != Time.FOR_EVER && mayEndWrongly(analysis))
+        || (written.rules().stream().anyMatch(EarlierPlanners::hasUnusualTimes)
+            && Analyzer.analyzeGuarded(RestrictedProgram.of(analysis, startPoint).program())
+                .then(restricted -> Planner.plan(restricted, layout))
+                .value()
+                .filter(own -> lacksAWaitOf(own, stored))
+                .isPresent());
+  }
+
+  private static boolean hasGuards(Plan plan, StartPoint startPoint) {
+    return stepsOf(plan)
+        .flatMap(step -> Steps.asRule(step).body().stream())
+        .anyMatch(
+            literal ->
+                literal instanceof Literal.Comparison(_, Term.Call time, Term.Numeric limit, _)
+                    && (time.functor() == Functor.WAIT_TIME || time.functor() == Functor.WRAPPING)
+                    && (limit.bits() == startPoint.start() || limit.bits() == startPoint.scope().until()));
+  }
+
+  /** The old guards of an end lost the rows whose wait names no depot or has no time. */
+  private static boolean mayEndWrongly(Analysis analysis) {
+    return !ExactStamps.holdFor(analysis)
+        && analysis.points().stream()
+            .anyMatch(verdict -> verdict instanceof Analysis.Waits waits && waits.need().stream().anyMatch(EarlierPlanners::mayAskForNothing));
+  }
+
+  /** The stored plan may then decide or forget something before all its facts have come. */
+  private static boolean lacksAWaitOf(Plan own, Plan stored) {
+    var unmatched = new ArrayList<>(shapesOf(needsOf(stored)));
+    var namesakes = new HashMap<String, Set<String>>();
+    tablesOf(stored).forEach(table -> namesakes.computeIfAbsent(table.relation().name(), _ -> new HashSet<>()).addAll(shapesOf(table)));
+    return !shapesOf(needsOf(own)).stream().allMatch(unmatched::remove)
+        || tablesOf(own).anyMatch(table -> namesakes.get(table.relation().name()) instanceof Set<String> shapes && !shapes.containsAll(shapesOf(table)));
+  }
+
+  private static boolean mayAskForNothing(Wait wait) {
+    return !AwaitedDepots.bodyOf(wait).isEmpty() || wait.through().stream().anyMatch(EarlierPlanners::mayHaveNoValue);
+  }
+
+  private static Stream<Step> stepsOf(Plan plan) {
+    return plan.stages().stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream);
+  }
+
+  private static Stream<Wait> needsOf(Plan plan) {
+    return stepsOf(plan).flatMap(step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty());
+  }
+
+  
+  private static Stream<Table> tablesOf(Plan plan) {
+    return plan.stages().stream().flatMap(stage -> stage.tables().stream());
+  }
+
+  private static List<String> shapesOf(Table table) {
+    return Stream.concat(
+            shapesOf(table.complete().stream()).stream(),
+            shapesOf(table.spent().stream()).stream().map(shape -> "spent " + shape))
+        .toList();
+  }
+
+  /** The stream and the times of each wait, whatever its variables are called. */
+  private static List<String> shapesOf(Stream<Wait> waits) {
+    var nameless = Substitution.by(variable -> new Term.Variable("_", variable.type()));
+    return waits
+        .map(wait -> (wait instanceof Wait.Close close ? close.stream() : "")
+                    + nameless.terms(wait.through()).stream().map(Printer::print).sorted().toList())
+        .toList();
   }
 
   private static boolean hasUnusualTimes(Rule rule) {

@@ -21,8 +21,8 @@ final class RuleSorts {
 
   RuleSorts(Map<String, Relation> relations, List<Rule> rules) {
     this.rules = rules;
-    blinded = new SymbolFlow(relations, rules, column -> column.role() == Column.Role.BLINDED);
-    open = new SymbolFlow(relations, rules, column -> column.role() != Column.Role.BLINDED);
+    blinded = new SymbolFlow(relations, rules, column -> column.role() == Column.Role.BLINDED, false);
+    open = new SymbolFlow(relations, rules, column -> column.role() != Column.Role.BLINDED, true);
   }
 
   /** Only the columns count in which this relation or the other has blinded values. */

@@ -23,7 +23,11 @@ final class SymbolFlow {
   private final Predicate<Column> isSource;
   private final Map<String, BitSet> derived = new HashMap<>();
 
-  SymbolFlow(Map<String, Relation> relations, List<Rule> rules, Predicate<Column> isSource) {
+  private final boolean followsNumbers;
+
+  /** {@code followsNumbers} takes in the symbols that are made of numbers, as by {@code to_string}. */
+  SymbolFlow(Map<String, Relation> relations, List<Rule> rules, Predicate<Column> isSource, boolean followsNumbers) {
+    this.followsNumbers = followsNumbers;
     this.relations = relations;
     this.isSource = isSource;
     for (boolean grown = true; grown; ) {
@@ -63,14 +67,14 @@ final class SymbolFlow {
     return columns;
   }
 
-  private static void pass(Term from, Term to, Set<Term> reached) {
+  private void pass(Term from, Term to, Set<Term> reached) {
     if (to instanceof Term.Variable && isReached(from, reached)) {
       reached.add(to);
     }
   }
 
-  private static boolean isReached(Term term, Set<Term> reached) {
-    return term.type() == Type.SYMBOL && Variables.of(term).stream().anyMatch(reached::contains);
+  private boolean isReached(Term term, Set<Term> reached) {
+    return term.type() == Type.SYMBOL && Variables.of(term).stream().anyMatch(one -> reached.contains(one) || (followsNumbers && one.type() != Type.SYMBOL));
   }
 
   private boolean isReached(String name, int column) {

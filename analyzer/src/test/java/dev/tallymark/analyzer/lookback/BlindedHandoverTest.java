@@ -24,9 +24,12 @@ class BlindedHandoverTest {
   private static final String DEPOTS =
       "o(d, t) :- scan{depot: d, at: t}, !{ scan{at: u}, t < u, u <= t + WINDOW }.";
 
+  private static final String COUNTS =
+      "o(to_string(n), t) :- scan{at: t}, n = count : { scan{at: u}, t < u, u <= t + WINDOW }.";
+
   @Test
   void suchRulesCanFollowEachOther() {
-    List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS);
+    List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS, PARCELS + COUNTS);
     for (String before : versions) {
       for (String after : versions) {
         var old = new Predecessor(source(before, "24h"), 0, RunScope.WHOLE.tables(), 1000);

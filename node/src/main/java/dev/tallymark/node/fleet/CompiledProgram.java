@@ -89,6 +89,11 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
     return new PlanLoader(run, genesis).isOutdated();
   }
 
+  /** Whether such a plan may give false answers, or omit some that were not final at its start. */
+  public static boolean isUnsafe(Deployment run, Genesis genesis) {
+    return new PlanLoader(run, genesis).isUnsafe();
+  }
+
   public void write(Out out) {
     lookBack.write(out);
     outline.write(out);

@@ -1,4 +1,10 @@
 package dev.tallymark.node.fleet;
+import java.util.function.Function;
+import dev.tallymark.seal.Time;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.Planner;
 
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
@@ -97,21 +103,20 @@ final class PlanLoader {
         && !own.plan().equals(program.options().plan().get());
   }
 
+  /** Whether the stored plan may give false answers, or omit some that became final after its start. */
+  boolean isUnsafe() {
+    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null) instanceof Plan stored
+        && holds(written -> Result.of(EarlierPlanners.mayBeUnsafe(written, stored, layout, program.startPoint()), List.of()));
+  }
+
   private boolean mayHaveErred(StartPoint startPoint) {
+    return holds(written -> Analyzer.analyze(written).then(it -> Result.of(EarlierPlanners.mayHaveErred(written, it, startPoint), List.of())));
+  }
+
+  private boolean holds(Function<Program, Result<Boolean>> test) {
     try {
       return new CompileBudget(3L * CompileBudget.STEPS, () -> {})
-          .limit(
-              source,
-              () ->
-                  Language.check(genesis.schema(), source)
-                      .then(
-                          written ->
-                              Analyzer.analyze(written)
-                                  .then(
-                                      it ->
-                                          Result.of(
-                                              EarlierPlanners.mayHaveErred(written, it, startPoint),
-                                              List.of()))))
+          .limit(source, () -> Language.check(genesis.schema(), source).then(test))
           .value()
           .orElse(false);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
