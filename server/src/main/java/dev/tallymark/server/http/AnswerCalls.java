@@ -36,6 +36,7 @@ final class AnswerCalls {
     Optional<String> cursor = exchange.header("Last-Event-ID").filter(id -> !id.isEmpty());
     ProgramCalls.find(
         session,
+        cursor.isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerStream(session, schema).start(program, cursor);
@@ -46,6 +47,7 @@ final class AnswerCalls {
     Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
     ProgramCalls.find(
         session,
+        exchange.query("after").isPresent(),
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerPage(session, schema.get(), program).read();
@@ -56,6 +58,7 @@ final class AnswerCalls {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
     ProgramCalls.find(
         session,
+        false,
         program ->
             session.<Optional<List<Tally.Waiting>>>await(
                 (machines, done) -> machines.role().waiting(program, done),
@@ -82,6 +85,7 @@ final class AnswerCalls {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
     ProgramCalls.find(
         session,
+        false,
         program ->
             session.<Optional<Tally.Held>>await(
                 (machines, done) -> machines.role().held(program, exchange.bearer().name(), done),
