@@ -107,18 +107,20 @@ public final class EarlierPlanners {
 
   private static List<String> shapesOf(Table table) {
     return Stream.concat(
-            shapesOf(table.complete().stream()).stream(),
-            shapesOf(table.spent().stream()).stream().map(shape -> "spent " + shape))
+            table.complete().stream().map(wait -> shapeOf(wait, wait.through())),
+            table.spent().stream().map(wait -> "spent " + shapeOf(wait, wait.through())))
         .toList();
   }
 
-  /** The stream and the times of each wait, whatever its variables are called. */
-  private static List<String> shapesOf(Stream<Wait> waits) {
+  /** The builds may call the variables of a rule differently. */
+  private static List<String> shapesOf(Stream<Wait> needs) {
     var nameless = Substitution.by(variable -> new Term.Variable("_", variable.type()));
-    return waits
-        .map(wait -> (wait instanceof Wait.Close close ? close.stream() : "")
-                    + nameless.terms(wait.through()).stream().map(Printer::print).sorted().toList())
-        .toList();
+    return needs.map(wait -> shapeOf(wait, nameless.terms(wait.through()))).toList();
+  }
+
+  /** No fault was about which depots are awaited. */
+  private static String shapeOf(Wait wait, List<Term> times) {
+    return (wait instanceof Wait.Close close ? close.stream() : "") + times.stream().map(Printer::print).sorted().toList();
   }
 
   private static boolean hasUnusualTimes(Rule rule) {
