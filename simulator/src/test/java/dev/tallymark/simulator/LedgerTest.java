@@ -8,6 +8,7 @@ import dev.tallymark.depot.disclose.LedgerMessage;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -90,6 +91,24 @@ class LedgerTest {
     mend.run();
     fleet.settle();
     assertThat(fleet.member("d000-b").node().hasLedger()).isTrue();
+  }
+
+  @Test
+  void andItWaitsForTheLedgerBeforeItServes() {
+    lose(5);
+    ScriptedFleet.site("d000").forEach(this::refillWhileTheLedgerIsLate);
+  }
+
+  private void refillWhileTheLedgerIsLate(String emptied) {
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER);
+    fleet.member(emptied).wipe();
+    fleet.member(emptied).start();
+    fleet.world.after(1_000, mend);
+    var node = fleet.member(emptied);
+
+    assertThat(fleet.world.runUntil(() -> node.node().health() instanceof Health.Serving, 5_000))
+        .isTrue();
+    assertThat(node.node().hasLedger()).isTrue();
   }
 
   @Test
