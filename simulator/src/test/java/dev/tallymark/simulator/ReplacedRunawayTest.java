@@ -76,22 +76,24 @@ class ReplacedRunawayTest {
   }
 
   @Test
-  @KnownBug("the mended version's row")
+  @KnownBug("the mended version's progress")
   void narrowerRulesCureOneThatHasAnsweredPastItsProgress() {
     Deployment program = ann.deploy("p", PAIRS.formatted("q", "q", ""));
-    fleet.scans(parcels("P"), "d000", HOUR, "arrive");
+    fleet.scan("P1", "d000", HOUR, "arrive");
     fleet.close(2 * HOUR, "d000", "d001");
     fleet.scan("P1", "d001", 3 * HOUR, "depart");
     fleet.world.run(20_000);
+    fleet.scans(parcels("P"), "d000", 2 * HOUR + 1, "arrive");
     fleet.scans(parcels("Q"), "d001", 3 * HOUR, "depart");
     fleet.world.run(20_000);
     assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
 
-    assertThat(ann.replace(program, PAIRS.formatted("p", "p", ""))).isEqualTo(Reviser.done(3 * HOUR, "p"));
+    assertThat(ann.replace(program, PAIRS.formatted("p", "p", ""), 3 * HOUR)).isEqualTo(Reviser.done(3 * HOUR, "p"));
     fleet.scan("P7", "d001", 4 * HOUR, "depart");
     fleet.close(20 * HOUR, "d000", "d001");
     fleet.world.run(20_000);
-    assertThat(ann.rowsAt("t0", ann.now("p"))).as("the mended version's row").contains("P7 v2");
+    assertThat(ann.rowsAt("t0", ann.now("p"))).contains("P7 v2");
+    assertThat(ann.progressAt("t0", ann.now("p"))).as("the mended version's progress").isEqualTo(20 * HOUR);
   }
 
   /** Gives the warnings. */

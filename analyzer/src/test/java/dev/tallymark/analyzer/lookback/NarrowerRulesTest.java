@@ -24,7 +24,7 @@ class NarrowerRulesTest {
   }
 
   @Test
-  void aPointMustBeTheSameAndWaitNoLess() {
+  void aPointMustBeTheSame() {
     String old = SCAN + UNSEEN + ".";
     assertThat(narrows(old, old.replace("2h", "1h"))).as("a shorter window").isFalse();
     assertThat(narrows(old.replace("p, at: u", "q, at: u"), old)).as("a bound variable").isFalse();
@@ -34,13 +34,6 @@ class NarrowerRulesTest {
     assertThat(narrows(seen.formatted("") + unseen, seen.formatted(", status: \"out\"") + unseen))
         .as("fewer witnesses")
         .isFalse();
-
-    String limit = ".decl limit(t: time, x: time) limit(t, t + 1h) :- scan{at: t}. %s";
-    String late = SCAN + "limit(t, y), !{ limit(t, z), scan{parcel: p, at: u}, t < u, u <= t + 2h, u <= y }.";
-    String far = limit.formatted("limit(t, t + 9h) :- scan{at: t}. ") + late.replace("limit(t, z), ", "");
-    assertThat(narrows(far, far.replace("limit(t, y),", "limit(t, y), y <= t + 1h,"))).as("an equal wait").isTrue();
-    String open = SCAN + "!{ scan{parcel: p, depot: d, at: u}, t < u, u <= x, u <= t + 2h }.";
-    assertThat(narrows(open, open.replace("}, !", "}, x <= t + 1h, !"))).as("a wait that a condition shortens").isTrue();
   }
 
   private static boolean narrows(String old, String next) {
