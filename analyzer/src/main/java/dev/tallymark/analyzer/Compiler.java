@@ -61,11 +61,13 @@ public final class Compiler {
     }
 
     Result<Plan> plan(Analysis made) {
-      return Planner.plan(made, layout, () -> !made.program().equals(written.program()) && isAccepted());
+      return Planner.plan(
+          made, layout, () -> !made.program().equals(written.program()) && isAccepted());
     }
 
     private boolean isAccepted() {
-      isAccepted = isAccepted.or(() -> Optional.of(Planner.plan(written, layout).value().isPresent()));
+      isAccepted =
+          isAccepted.or(() -> Optional.of(Planner.plan(written, layout).value().isPresent()));
       return isAccepted.orElseThrow();
     }
   }
@@ -255,7 +257,8 @@ public final class Compiler {
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->
-                planning.plan(analysis)
+                planning
+                    .plan(analysis)
                     .then(
                         plan ->
                             Result.of(

@@ -1,5 +1,4 @@
 package dev.tallymark.analyzer;
-import java.util.function.BooleanSupplier;
 
 import dev.tallymark.analyzer.blind.Blinding;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
@@ -40,6 +39,7 @@ import dev.tallymark.language.core.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Turns an analyzed program into a plan, by a row of rewrites and then placement. */
@@ -50,11 +50,17 @@ public final class Planner {
     return plan(analysis, layout, () -> false);
   }
 
-  /** For rules that were made from a program, of which {@code isAccepted} says whether it has a plan. */
+  /**
+   * For rules that were made from a program, of which {@code isAccepted} says whether it has a
+   * plan.
+   */
   static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
-            .then(_ -> Order.remembering(() -> Blinding.plan(analysis, layout, Planner::planOnValues, isAccepted)))
+            .then(
+                _ ->
+                    Order.remembering(
+                        () -> Blinding.plan(analysis, layout, Planner::planOnValues, isAccepted)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()

@@ -27,10 +27,7 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
     return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
-        .then(
-            run ->
-                plan(run, layout,
-                    kept(run.analysis(), run.startPoint(), expiredThrough)));
+        .then(run -> plan(run, layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
   }
 
   private static Result<QuestionPlan> plan(Compiler.Run run, Layout layout, StartPoint covered) {

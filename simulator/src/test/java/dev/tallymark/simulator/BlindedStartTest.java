@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 /** A program that is accepted for all its answers should be accepted for those after a start. */
 class BlindedStartTest {
   @Test
-  
   void aThresholdMayMatchParcelsWithAConstantThatAnotherRuleDerives() {
     var fleet =
         new QuestionFleet(

@@ -102,7 +102,6 @@ class LongHandoverTest {
   }
 
   @Test
-  
   void orOneThatItCountsTheRowsOfATableFor() {
     Schema schema = Language.schema(new Source("schema", RandomCases.BLINDED_SCHEMA)).orElseThrow();
     String rules =

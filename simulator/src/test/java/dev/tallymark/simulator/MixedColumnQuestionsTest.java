@@ -40,7 +40,6 @@ class MixedColumnQuestionsTest {
   }
 
   @Test
-  
   void aRuleMayCountTheRowsThatATableHasForAParcel() {
     Deployment program =
         fleet.deploy(

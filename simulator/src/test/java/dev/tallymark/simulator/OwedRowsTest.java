@@ -112,7 +112,9 @@ class OwedRowsTest {
     Deployment program = expireTheFactsOfAnEndlessWait();
     close(200);
 
-    assertThat(ann.replace(program, missing("1h"), 200 * HOUR)).as("once the last of them has come").isEqualTo(done(200 * HOUR, "p"));
+    assertThat(ann.replace(program, missing("1h"), 200 * HOUR))
+        .as("once the last of them has come")
+        .isEqualTo(done(200 * HOUR, "p"));
   }
 
   private Deployment expireTheFactsOfAnEndlessWait() {

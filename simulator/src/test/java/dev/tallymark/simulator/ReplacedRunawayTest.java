@@ -88,12 +88,15 @@ class ReplacedRunawayTest {
     fleet.world.run(20_000);
     assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
 
-    assertThat(ann.replace(program, PAIRS.formatted("p", "p", ""), 3 * HOUR)).isEqualTo(Reviser.done(3 * HOUR, "p"));
+    assertThat(ann.replace(program, PAIRS.formatted("p", "p", ""), 3 * HOUR))
+        .isEqualTo(Reviser.done(3 * HOUR, "p"));
     fleet.scan("P7", "d001", 4 * HOUR, "depart");
     fleet.close(20 * HOUR, "d000", "d001");
     fleet.world.run(20_000);
     assertThat(ann.rowsAt("t0", ann.now("p"))).contains("P7 v2");
-    assertThat(ann.progressAt("t0", ann.now("p"))).as("the mended version's progress").isEqualTo(20 * HOUR);
+    assertThat(ann.progressAt("t0", ann.now("p")))
+        .as("the mended version's progress")
+        .isEqualTo(20 * HOUR);
   }
 
   /** Gives the warnings. */

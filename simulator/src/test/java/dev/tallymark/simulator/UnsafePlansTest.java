@@ -36,7 +36,10 @@ class UnsafePlansTest {
 
     assertThat(fleet.answers("t0", program)).as("the false answers").isEmpty();
     assertThat(ann.progressAt("t0", program)).isLessThanOrEqualTo(9 * HOUR);
-    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).get().asString().contains("too short");
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p")))
+        .get()
+        .asString()
+        .contains("too short");
   }
 
   @Test
@@ -57,7 +60,8 @@ class UnsafePlansTest {
 
   @Test
   void aPlanThatOnlyDiffersRunsOn() {
-    Deployment program = deploy(LONE.formatted("", FOR_EVER), LONE.formatted("p != \"\",", FOR_EVER));
+    Deployment program =
+        deploy(LONE.formatted("", FOR_EVER), LONE.formatted("p != \"\",", FOR_EVER));
     expireFacts();
     restartTallies();
     fleet.scan("B", "d000", 10 * HOUR, "arrive");
@@ -70,7 +74,9 @@ class UnsafePlansTest {
   /** The plan is that of other rules, as a faulty planner might have made it. */
   private Deployment deploy(String source, String planned) {
     CompiledProgram compiled =
-        CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source("p", planned), StartPoint.BEGINNING).orElseThrow();
+        CompiledProgram.compile(
+                ScriptedFleet.SCHEMA, 1, new Source("p", planned), StartPoint.BEGINNING)
+            .orElseThrow();
     fleet.catalog.apply(new Change.AddProgram("p", source, 0, true).with(compiled));
     fleet.settle();
     return ann.now("p");

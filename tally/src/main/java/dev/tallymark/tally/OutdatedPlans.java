@@ -1,5 +1,4 @@
 package dev.tallymark.tally;
-import java.util.function.BiConsumer;
 
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,9 +65,10 @@ final class OutdatedPlans {
       Genesis genesis,
       Catalog catalog,
       Witnesses witnesses,
-      ProgramRestarts restarts, BiConsumer<Deployment, String> stopEverywhere) {
-this.stopEverywhere = stopEverywhere;
-stopping = new Alarm(clock, this::stopUnsafeRuns);
+      ProgramRestarts restarts,
+      BiConsumer<Deployment, String> stopEverywhere) {
+    this.stopEverywhere = stopEverywhere;
+    stopping = new Alarm(clock, this::stopUnsafeRuns);
     this.genesis = genesis;
     this.catalog = catalog;
     this.witnesses = witnesses;
@@ -97,7 +98,8 @@ stopping = new Alarm(clock, this::stopUnsafeRuns);
 
   /** It is repeated, since an order can be lost, and a run can be resumed with the same plan. */
   private void stopUnsafeRuns() {
-    List<Deployment> runs = catalog.current().runs().filter(run -> unsafe.contains(Planning.of(run))).toList();
+    List<Deployment> runs =
+        catalog.current().runs().filter(run -> unsafe.contains(Planning.of(run))).toList();
     runs.forEach(run -> stopEverywhere.accept(run, UNSAFE));
     if (!runs.isEmpty()) {
       stopping.within(LOOK_MILLIS);

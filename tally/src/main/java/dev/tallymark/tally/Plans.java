@@ -120,7 +120,7 @@ final class Plans {
           () -> {
             if (!QuestionName.isQuestion(run.name()) && CompiledProgram.isOutdated(run, genesis)) {
               boolean unsafe = CompiledProgram.isUnsafe(run, genesis);
-node.after(0, () -> outdated.add(run, unsafe));
+              node.after(0, () -> outdated.add(run, unsafe));
             }
           });
     }

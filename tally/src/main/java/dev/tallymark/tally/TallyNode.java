@@ -166,7 +166,8 @@ public final class TallyNode implements Tally {
     questions = new Questions(host, genesis, catalog, answers, this::checkTwin);
     plans.replanWhereNeeded(
         catalog.current(),
-        new OutdatedPlans(host.clock(), genesis, catalog, witnesses, restarts, this::stopEverywhere));
+        new OutdatedPlans(
+            host.clock(), genesis, catalog, witnesses, restarts, this::stopEverywhere));
     askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);

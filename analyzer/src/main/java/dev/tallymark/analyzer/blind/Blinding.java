@@ -1,7 +1,4 @@
 package dev.tallymark.analyzer.blind;
-import dev.tallymark.language.core.Type;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
@@ -20,11 +17,14 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds a plan whose shards need nothing but tokens, or refuses the program. Most programs have one
@@ -56,10 +56,11 @@ public final class Blinding {
   private Blinding() {}
 
   /**
-   * @param isAccepted whether the rules were made from a program that has a plan. Guards and copies can
-   *     move its work away from the depots, and further rewrites then move the tests back.
+   * @param isAccepted whether the rules were made from a program that has a plan. Guards and copies
+   *     can move its work away from the depots, and further rewrites then move the tests back.
    */
-  public static Result<Plan> plan(Analysis analysis, Layout layout, Planning planning, BooleanSupplier isAccepted) {
+  public static Result<Plan> plan(
+      Analysis analysis, Layout layout, Planning planning, BooleanSupplier isAccepted) {
     Result<Plan> plain = planning.plan(analysis, layout);
     if (plain.value().filter(Blinding::readsBlindedColumns).isEmpty()) {
       return plain;
@@ -68,7 +69,8 @@ public final class Blinding {
       Result<Plan> usual = forFleet(plain, analysis, fleet, planning);
       return usual.value().isPresent() || !isAccepted.getAsBoolean()
           ? usual
-          : checked(Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther), fleet, planning)
+          : checked(
+                  Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther), fleet, planning)
               .filter(plan -> plan.value().isPresent())
               .orElse(usual);
     }
@@ -165,7 +167,9 @@ public final class Blinding {
     }
     var numbers = new HashMap<Term.Variable, Term>();
     for (Literal literal : rule.body()) {
-      if (literal instanceof Literal.Comparison(var operator, Term.Variable variable, Term.Numeric number, _)
+      if (literal
+              instanceof
+              Literal.Comparison(var operator, Term.Variable variable, Term.Numeric number, _)
           && operator == Literal.Operator.EQUAL
           && number.type() == variable.type()
           && number.type() != Type.FLOAT
@@ -182,13 +186,17 @@ public final class Blinding {
 
   /** A program with the same outputs, in which constants and functors meet only single facts. */
   private static Program rewritten(Program program) {
-    return rewritten(program, new Namespace(program), program.rules().stream().map(Blinding::unified).toList());
+    return rewritten(
+        program, new Namespace(program), program.rules().stream().map(Blinding::unified).toList());
   }
 
   private static Program rewrittenFurther(Program program) {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
-    return rewritten(program, names, HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names));
+    return rewritten(
+        program,
+        names,
+        HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names));
   }
 
   private static Program rewritten(Program program, Namespace names, List<Rule> first) {

@@ -22,9 +22,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Takes out of a point the tests of a blinded value that comes from outside it. {@code !{ watched(p),
- * move{at: u} }} becomes {@code k = count : { watched(p) }, !{ k > 0, move{at: u} }}, where the
- * count is 0 or 1. {@link PushValueTests} can then have the depots work that out.
+ * Takes out of a point the tests of a blinded value that comes from outside it. {@code !{
+ * watched(p), move{at: u} }} becomes {@code k = count : { watched(p) }, !{ k > 0, move{at: u} }},
+ * where the count is 0 or 1. {@link PushValueTests} can then have the depots work that out.
  */
 final class HoistValueTests {
   private final Namespace names;
@@ -41,7 +41,12 @@ final class HoistValueTests {
   static List<Rule> apply(List<Rule> rules, Namespace names) {
     var pass = new HoistValueTests(names.program(rules), names);
     return rules.stream()
-        .map(rule -> new Rule(rule.head(), pass.rewrite(rule.body(), pass.blinded.variables(rule.body())), rule.span()))
+        .map(
+            rule ->
+                new Rule(
+                    rule.head(),
+                    pass.rewrite(rule.body(), pass.blinded.variables(rule.body())),
+                    rule.span()))
         .toList();
   }
 
@@ -87,9 +92,22 @@ final class HoistValueTests {
         Variable outcome = names.fresh("passes", Type.NUMBER);
         outcomes.add(outcome);
         List<Variable> itsOuter = given.stream().filter(outer::contains).toList();
-        around.add(new Aggregate(outcome, Literal.Fold.COUNT, Optional.empty(), List.of(), itsOuter, test, literal.span()));
+        around.add(
+            new Aggregate(
+                outcome,
+                Literal.Fold.COUNT,
+                Optional.empty(),
+                List.of(),
+                itsOuter,
+                test,
+                literal.span()));
         body.removeAll(test);
-        body.add(new Literal.Comparison(Literal.Operator.GREATER, outcome, new Term.Numeric(0, Type.NUMBER), literal.span()));
+        body.add(
+            new Literal.Comparison(
+                Literal.Operator.GREATER,
+                outcome,
+                new Term.Numeric(0, Type.NUMBER),
+                literal.span()));
         outer.add(outcome);
       }
     }
@@ -105,13 +123,17 @@ final class HoistValueTests {
   }
 
   /** The literal, and all that are tied to it by the point's own variables. */
-  private static List<Literal> withWhatItShares(Literal first, List<Literal> body, List<Variable> outer) {
+  private static List<Literal> withWhatItShares(
+      Literal first, List<Literal> body, List<Variable> outer) {
     List<Literal> tied = List.of(first);
     for (int before = 0; before != tied.size(); ) {
       before = tied.size();
       Set<Variable> own = Variables.of(tied);
       outer.forEach(own::remove);
-      tied = body.stream().filter(one -> one.equals(first) || !Collections.disjoint(Variables.of(one), own)).toList();
+      tied =
+          body.stream()
+              .filter(one -> one.equals(first) || !Collections.disjoint(Variables.of(one), own))
+              .toList();
     }
     return tied;
   }

@@ -1,7 +1,7 @@
 package dev.tallymark.analyzer.blind;
-import dev.tallymark.analyzer.ir.Literals;
 
 import dev.tallymark.analyzer.blind.ListedValues.Listing;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -34,7 +34,10 @@ final class MatchListedValues {
   private final BlindedColumns blinded;
   private final List<Rule> rewritten = new ArrayList<>();
 
-  /** Whether a static atom lists a variable even for a blinded atom beside it, where a token would not do. */
+  /**
+   * Whether a static atom lists a variable even for a blinded atom beside it, where a token would
+   * not do.
+   */
   private final boolean listsBeside;
 
   private MatchListedValues(Program program, Namespace names, boolean listsBeside) {
@@ -79,7 +82,11 @@ final class MatchListedValues {
         }
         Optional<List<Listing>> listings =
             ListedValues.of(variable, binders, feeds, blinded, names)
- .or(() -> listsBeside && meetsAnOpenColumn(variable, body) ? ListedValues.of(variable, body, feeds, blinded, names) : Optional.empty());
+                .or(
+                    () ->
+                        listsBeside && meetsAnOpenColumn(variable, body)
+                            ? ListedValues.of(variable, body, feeds, blinded, names)
+                            : Optional.empty());
         if (listings.isPresent()) {
           Variable token = names.fresh(variable.name(), variable.type());
           replacements.put(variable, token);
@@ -105,7 +112,11 @@ final class MatchListedValues {
 
   private boolean meetsAnOpenColumn(Variable variable, List<Literal> body) {
     return Literals.atoms(body).stream()
-        .anyMatch(atom -> !feeds.fixed(atom) && atom.arguments().contains(variable) && !blinded.in(atom).contains(variable));
+        .anyMatch(
+            atom ->
+                !feeds.fixed(atom)
+                    && atom.arguments().contains(variable)
+                    && !blinded.in(atom).contains(variable));
   }
 
   private Atom replace(Atom atom, Map<Variable, Variable> replacements) {

@@ -1,31 +1,31 @@
 package dev.tallymark.analyzer.lookback;
-import java.util.Set;
-import java.util.HashMap;
-import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.Planner;
-import dev.tallymark.analyzer.Analyzer;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.List;
-import dev.tallymark.language.core.Functor;
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.ir.Substitution;
-import dev.tallymark.analyzer.ir.Printer;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells the runs that the planners of earlier builds could get wrong. */
 public final class EarlierPlanners {
@@ -45,11 +45,13 @@ public final class EarlierPlanners {
    * Whether a stored plan may give false answers, or omit some that were not final at its start.
    * False if this build makes no plan to hold it against.
    */
-  public static boolean mayBeUnsafe(Program written, Plan stored, Layout layout, StartPoint startPoint) {
+  public static boolean mayBeUnsafe(
+      Program written, Plan stored, Layout layout, StartPoint startPoint) {
     RunScope scope = startPoint.scope();
     if (!scope.predecessors().isEmpty()
         || hasGuards(stored, startPoint)
-        || !(Analyzer.analyze(ScopedProgram.of(written, scope)).value().orElse(null) instanceof Analysis analysis)) {
+        || !(Analyzer.analyze(ScopedProgram.of(written, scope)).value().orElse(null)
+            instanceof Analysis analysis)) {
       // Handovers and guards came with the fixes of those faults.
       return false;
     }
@@ -69,27 +71,41 @@ public final class EarlierPlanners {
             literal ->
                 literal instanceof Literal.Comparison(_, Term.Call time, Term.Numeric limit, _)
                     && (time.functor() == Functor.WAIT_TIME || time.functor() == Functor.WRAPPING)
-                    && (limit.bits() == startPoint.start() || limit.bits() == startPoint.scope().until()));
+                    && (limit.bits() == startPoint.start()
+                        || limit.bits() == startPoint.scope().until()));
   }
 
   /** The old guards of an end lost the rows whose wait names no depot or has no time. */
   private static boolean mayEndWrongly(Analysis analysis) {
     return !ExactStamps.holdFor(analysis)
         && analysis.points().stream()
-            .anyMatch(verdict -> verdict instanceof Analysis.Waits waits && waits.need().stream().anyMatch(EarlierPlanners::mayAskForNothing));
+            .anyMatch(
+                verdict ->
+                    verdict instanceof Analysis.Waits waits
+                        && waits.need().stream().anyMatch(EarlierPlanners::mayAskForNothing));
   }
 
   /** The stored plan may then decide or forget something before all its facts have come. */
   private static boolean lacksAWaitOf(Plan own, Plan stored) {
     var unmatched = new ArrayList<>(shapesOf(needsOf(stored)));
     var namesakes = new HashMap<String, Set<String>>();
-    tablesOf(stored).forEach(table -> namesakes.computeIfAbsent(table.relation().name(), _ -> new HashSet<>()).addAll(shapesOf(table)));
+    tablesOf(stored)
+        .forEach(
+            table ->
+                namesakes
+                    .computeIfAbsent(table.relation().name(), _ -> new HashSet<>())
+                    .addAll(shapesOf(table)));
     return !shapesOf(needsOf(own)).stream().allMatch(unmatched::remove)
-        || tablesOf(own).anyMatch(table -> namesakes.get(table.relation().name()) instanceof Set<String> shapes && !shapes.containsAll(shapesOf(table)));
+        || tablesOf(own)
+            .anyMatch(
+                table ->
+                    namesakes.get(table.relation().name()) instanceof Set<String> shapes
+                        && !shapes.containsAll(shapesOf(table)));
   }
 
   private static boolean mayAskForNothing(Wait wait) {
-    return !AwaitedDepots.bodyOf(wait).isEmpty() || wait.through().stream().anyMatch(EarlierPlanners::mayHaveNoValue);
+    return !AwaitedDepots.bodyOf(wait).isEmpty()
+        || wait.through().stream().anyMatch(EarlierPlanners::mayHaveNoValue);
   }
 
   private static Stream<Step> stepsOf(Plan plan) {
@@ -97,10 +113,11 @@ public final class EarlierPlanners {
   }
 
   private static Stream<Wait> needsOf(Plan plan) {
-    return stepsOf(plan).flatMap(step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty());
+    return stepsOf(plan)
+        .flatMap(
+            step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty());
   }
 
-  
   private static Stream<Table> tablesOf(Plan plan) {
     return plan.stages().stream().flatMap(stage -> stage.tables().stream());
   }
@@ -120,7 +137,8 @@ public final class EarlierPlanners {
 
   /** No fault was about which depots are awaited. */
   private static String shapeOf(Wait wait, List<Term> times) {
-    return (wait instanceof Wait.Close close ? close.stream() : "") + times.stream().map(Printer::print).sorted().toList();
+    return (wait instanceof Wait.Close close ? close.stream() : "")
+        + times.stream().map(Printer::print).sorted().toList();
   }
 
   private static boolean hasUnusualTimes(Rule rule) {

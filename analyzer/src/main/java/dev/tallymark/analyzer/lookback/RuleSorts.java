@@ -21,7 +21,8 @@ final class RuleSorts {
 
   RuleSorts(Map<String, Relation> relations, List<Rule> rules) {
     this.rules = rules;
-    blinded = new SymbolFlow(relations, rules, column -> column.role() == Column.Role.BLINDED, false);
+    blinded =
+        new SymbolFlow(relations, rules, column -> column.role() == Column.Role.BLINDED, false);
     open = new SymbolFlow(relations, rules, column -> column.role() != Column.Role.BLINDED, true);
   }
 

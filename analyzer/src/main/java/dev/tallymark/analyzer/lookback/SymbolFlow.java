@@ -25,8 +25,14 @@ final class SymbolFlow {
 
   private final boolean followsNumbers;
 
-  /** {@code followsNumbers} takes in the symbols that are made of numbers, as by {@code to_string}. */
-  SymbolFlow(Map<String, Relation> relations, List<Rule> rules, Predicate<Column> isSource, boolean followsNumbers) {
+  /**
+   * {@code followsNumbers} takes in the symbols that are made of numbers, as by {@code to_string}.
+   */
+  SymbolFlow(
+      Map<String, Relation> relations,
+      List<Rule> rules,
+      Predicate<Column> isSource,
+      boolean followsNumbers) {
     this.followsNumbers = followsNumbers;
     this.relations = relations;
     this.isSource = isSource;
@@ -74,7 +80,10 @@ final class SymbolFlow {
   }
 
   private boolean isReached(Term term, Set<Term> reached) {
-    return term.type() == Type.SYMBOL && Variables.of(term).stream().anyMatch(one -> reached.contains(one) || (followsNumbers && one.type() != Type.SYMBOL));
+    return term.type() == Type.SYMBOL
+        && Variables.of(term).stream()
+            .anyMatch(
+                one -> reached.contains(one) || (followsNumbers && one.type() != Type.SYMBOL));
   }
 
   private boolean isReached(String name, int column) {

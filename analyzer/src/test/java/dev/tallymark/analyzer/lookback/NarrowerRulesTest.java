@@ -19,7 +19,9 @@ class NarrowerRulesTest {
           "n = max u : { scan{parcel: p, at: u}, u <= t + 2h }, n > x",
           "!{ route_stop(r, e), scan{parcel: p, depot: e, at: u}, t < u, u <= t + 2h }"
         }) {
-      assertThat(narrows(SCAN + point + ".", SCAN + "d != \"hub\", " + point + ".")).as(point).isTrue();
+      assertThat(narrows(SCAN + point + ".", SCAN + "d != \"hub\", " + point + "."))
+          .as(point)
+          .isTrue();
     }
   }
 
@@ -38,6 +40,7 @@ class NarrowerRulesTest {
 
   private static boolean narrows(String old, String next) {
     String head = ".decl o(p: symbol) .output o ";
-    return new NarrowerRules(Analyzed.analysis(head + old), Analyzed.analysis(head + next)).holdFor("o");
+    return new NarrowerRules(Analyzed.analysis(head + old), Analyzed.analysis(head + next))
+        .holdFor("o");
   }
 }

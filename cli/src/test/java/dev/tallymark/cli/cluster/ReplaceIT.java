@@ -109,7 +109,13 @@ class ReplaceIT {
 
       tally.insist("PUT", path + "?handover=false", count.formatted("1h")).is(400);
       tally.insist("PUT", path + "?replace=true&handover=false", count.formatted("1h")).is(200);
-      assertThat(tally.insist("GET", path + "/versions", "").is(200).json().get("versions").valueStream())
+      assertThat(
+              tally
+                  .insist("GET", path + "/versions", "")
+                  .is(200)
+                  .json()
+                  .get("versions")
+                  .valueStream())
           .map(one -> one.get("cause").asString() + " " + one.get("handover"))
           .endsWith("replaced true", "replaced false");
     }

@@ -1,10 +1,4 @@
 package dev.tallymark.node.fleet;
-import java.util.function.Function;
-import dev.tallymark.seal.Time;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.analyzer.lookback.ScopedProgram;
-import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.Planner;
 
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
@@ -18,12 +12,14 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,14 +99,27 @@ final class PlanLoader {
         && !own.plan().equals(program.options().plan().get());
   }
 
-  /** Whether the stored plan may give false answers, or omit some that became final after its start. */
+  /**
+   * Whether the stored plan may give false answers, or omit some that became final after its start.
+   */
   boolean isUnsafe() {
-    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null) instanceof Plan stored
-        && holds(written -> Result.of(EarlierPlanners.mayBeUnsafe(written, stored, layout, program.startPoint()), List.of()));
+    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null)
+            instanceof Plan stored
+        && holds(
+            written ->
+                Result.of(
+                    EarlierPlanners.mayBeUnsafe(written, stored, layout, program.startPoint()),
+                    List.of()));
   }
 
   private boolean mayHaveErred(StartPoint startPoint) {
-    return holds(written -> Analyzer.analyze(written).then(it -> Result.of(EarlierPlanners.mayHaveErred(written, it, startPoint), List.of())));
+    return holds(
+        written ->
+            Analyzer.analyze(written)
+                .then(
+                    it ->
+                        Result.of(
+                            EarlierPlanners.mayHaveErred(written, it, startPoint), List.of())));
   }
 
   private boolean holds(Function<Program, Result<Boolean>> test) {
