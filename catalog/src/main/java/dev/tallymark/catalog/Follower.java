@@ -33,6 +33,7 @@ final class Follower implements Catalog {
   private final Host host;
   private final Copy copy;
   private final Offers offers;
+  private final Builds builds;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -46,7 +47,8 @@ final class Follower implements Catalog {
   private int polled;
   private boolean syncDue;
 
-  Follower(Host host, Copy copy, Offers offers) {
+  Follower(Host host, Copy copy, Offers offers, Builds builds) {
+    this.builds = builds;
     this.offers = offers;
     this.host = host;
     this.copy = copy;
@@ -77,6 +79,11 @@ final class Follower implements Catalog {
   public void propose(Change change, Consumer<Outcome> done) {
     if (Forms.bytes(change, Forms::writeChange).length > MAX_CHANGE_BYTES) {
       host.clock().after(0, () -> done.accept(Outcome.REFUSED));
+      return;
+    }
+    // Here, and not only at the leader, since that may be the older node.
+    if (builds.holdsUp(change)) {
+      host.clock().after(RESEND_MILLIS, () -> done.accept(Outcome.UNKNOWN));
       return;
     }
     long versionAtCall = copy.version();
@@ -114,6 +121,11 @@ final class Follower implements Catalog {
   }
 
   @Override
+  public List<String> olderNodes() {
+    return builds.olderNodes();
+  }
+
+  @Override
   public Optional<String> trouble() {
     return copy.trouble();
   }
@@ -142,7 +154,7 @@ final class Follower implements Catalog {
       case Message.Notice(long version) -> say(from, copy.have(version));
       case Message.News(Delta delta) -> {
         copy.learn(delta);
-        say(from, copy.have(delta.to()));
+        say(from, copy.have(delta.to()).asReceipt());
       }
       case Message.Pull pull -> send(from, offers.answer(pull));
       case Message.Reply(long id, Outcome outcome, Delta delta) -> {
