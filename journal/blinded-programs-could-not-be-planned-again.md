@@ -6,10 +6,11 @@
 | --- | --- |
 | A negation or an aggregate tested a blinded value of its rule. The depots did that, until a guard or a copy joined more to the rule and moved it to the shards | `HoistValueTests` takes the test out, as a count of 0 or 1 that the depots work out |
 | A guard put a blinded atom beside the table that lists its values, so the variable became a token, and then met an open column | `MatchListedValues` lists it there too |
+| Old rules had a region in a column, and waited for its depots, where the new ones have a parcel. The life of the output's table then named depots by a token | Such a table waits for every depot before it forgets a row |
 | An output had parcels from one rule and `to_string(n)` from another, and `RuleSorts` did not know the latter for open values | It does now |
 | A probe of `why` sent a number that it had been given, which counted as blinded once it had met a blinded value | `Blinding` tries again with the constant in its place |
 
-The first two are tried last, and only for rules that were made from a program which has a plan. So they change no plan, and no refusal of a program as it was written.
+The first three are tried last, and only for rules that were made from a program which has a plan. So they change no plan, and no refusal of a program as it was written.
 
 **Tests.** `BlindedStartTest`, `LongHandoverTest`, `BlindedHandoverTest` and `MixedColumnQuestionsTest`. `SplitByTimeTest` holds the new plans against the oracle.
 

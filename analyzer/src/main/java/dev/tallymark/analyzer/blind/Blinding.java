@@ -69,8 +69,9 @@ public final class Blinding {
       Result<Plan> usual = forFleet(plain, analysis, fleet, planning);
       return usual.value().isPresent() || !isAccepted.getAsBoolean()
           ? usual
-          : checked(
-                  Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther), fleet, planning)
+          : Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther).value()
+ .flatMap(further -> planning.plan(further, fleet).value())
+ .map(plan -> TokenCheck.check(MarkTokens.withWiderLifetimes(MarkTokens.apply(plan))))
               .filter(plan -> plan.value().isPresent())
               .orElse(usual);
     }

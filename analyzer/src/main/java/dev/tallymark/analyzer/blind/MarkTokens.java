@@ -1,4 +1,9 @@
 package dev.tallymark.analyzer.blind;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.analyzer.plan.Wait;
+import java.util.function.UnaryOperator;
+import java.util.Collections;
+import java.util.Arrays;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
@@ -39,6 +44,35 @@ final class MarkTokens {
       }
     }
     return with(plan, stages, outputs);
+  }
+
+  /**
+   * A table whose life would depend on the depot that a token names waits for every depot instead.
+   * Its rows are then kept longer, and no answer waits for that.
+   */
+  static Plan withWiderLifetimes(Plan marked) {
+    List<Stage> stages =
+        marked.stages().stream()
+            .map(stage -> stage.with(stage.tables().stream().map(MarkTokens::withWiderLifetime).toList(), stage.strata()))
+            .toList();
+    return with(marked, stages, marked.outputs());
+  }
+
+  private static Table withWiderLifetime(Table table) {
+    List<Variable> tokens =
+        Arrays.stream(table.relation().columnsWith(Column.Role.BLINDED)).mapToObj(table.row()::get).toList();
+    UnaryOperator<Wait> widen =
+        wait ->
+            wait instanceof Wait.Close close && !Collections.disjoint(TokenUses.variables(List.of(wait)), tokens)
+                ? new Wait.Close(close.stream(), new Wait.Every(), close.through())
+                : wait;
+    return new Table(
+        table.relation(),
+        table.received(),
+        table.row(),
+        table.complete().stream().map(widen).toList(),
+        table.spent().stream().map(widen).toList(),
+        table.arranged());
   }
 
   /** For one process, whose answers hold values even where an output is a stream. */

@@ -17,19 +17,22 @@ class BlindedHandoverTest {
       Language.schema(
               new Source(
                   "schema",
-                  ".stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock)"))
+                  ".stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock)"
+ + " .static region(depot: symbol, name: symbol)"))
           .orElseThrow();
   private static final String PARCELS =
       "o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + WINDOW }.";
   private static final String DEPOTS =
       "o(d, t) :- scan{depot: d, at: t}, !{ scan{at: u}, t < u, u <= t + WINDOW }.";
 
+  private static final String REGIONS =
+      "o(r, w) :- region(_, r), tick(1h, w), !{ region(d, r), scan{depot: d, at: u}, w <= u, u < w + WINDOW }.";
   private static final String COUNTS =
       "o(to_string(n), t) :- scan{at: t}, n = count : { scan{at: u}, t < u, u <= t + WINDOW }.";
 
   @Test
   void suchRulesCanFollowEachOther() {
-    List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS, PARCELS + COUNTS);
+    List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS, PARCELS + COUNTS, REGIONS);
     for (String before : versions) {
       for (String after : versions) {
         var old = new Predecessor(source(before, "24h"), 0, RunScope.WHOLE.tables(), 1000);
