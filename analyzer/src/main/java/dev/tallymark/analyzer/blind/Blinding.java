@@ -69,9 +69,10 @@ public final class Blinding {
       Result<Plan> usual = forFleet(plain, analysis, fleet, planning);
       return usual.value().isPresent() || !isAccepted.getAsBoolean()
           ? usual
-          : Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther).value()
- .flatMap(further -> planning.plan(further, fleet).value())
- .map(plan -> TokenCheck.check(MarkTokens.withWiderLifetimes(MarkTokens.apply(plan))))
+          : Analyzer.analyzeRewritten(analysis, Blinding::rewrittenFurther)
+              .value()
+              .flatMap(further -> planning.plan(further, fleet).value())
+              .map(plan -> TokenCheck.check(MarkTokens.withWiderLifetimes(MarkTokens.apply(plan))))
               .filter(plan -> plan.value().isPresent())
               .orElse(usual);
     }

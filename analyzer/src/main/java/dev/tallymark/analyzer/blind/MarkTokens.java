@@ -1,24 +1,24 @@
 package dev.tallymark.analyzer.blind;
-import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.analyzer.plan.Wait;
-import java.util.function.UnaryOperator;
-import java.util.Collections;
-import java.util.Arrays;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Gives the role {@link Column.Role#BLINDED} to each column of a plan that has blinded values. */
 final class MarkTokens {
@@ -53,17 +53,24 @@ final class MarkTokens {
   static Plan withWiderLifetimes(Plan marked) {
     List<Stage> stages =
         marked.stages().stream()
-            .map(stage -> stage.with(stage.tables().stream().map(MarkTokens::withWiderLifetime).toList(), stage.strata()))
+            .map(
+                stage ->
+                    stage.with(
+                        stage.tables().stream().map(MarkTokens::withWiderLifetime).toList(),
+                        stage.strata()))
             .toList();
     return with(marked, stages, marked.outputs());
   }
 
   private static Table withWiderLifetime(Table table) {
     List<Variable> tokens =
-        Arrays.stream(table.relation().columnsWith(Column.Role.BLINDED)).mapToObj(table.row()::get).toList();
+        Arrays.stream(table.relation().columnsWith(Column.Role.BLINDED))
+            .mapToObj(table.row()::get)
+            .toList();
     UnaryOperator<Wait> widen =
         wait ->
-            wait instanceof Wait.Close close && !Collections.disjoint(TokenUses.variables(List.of(wait)), tokens)
+            wait instanceof Wait.Close close
+                    && !Collections.disjoint(TokenUses.variables(List.of(wait)), tokens)
                 ? new Wait.Close(close.stream(), new Wait.Every(), close.through())
                 : wait;
     return new Table(

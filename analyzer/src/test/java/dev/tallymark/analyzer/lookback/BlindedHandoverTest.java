@@ -18,7 +18,7 @@ class BlindedHandoverTest {
               new Source(
                   "schema",
                   ".stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock)"
- + " .static region(depot: symbol, name: symbol)"))
+                      + " .static region(depot: symbol, name: symbol)"))
           .orElseThrow();
   private static final String PARCELS =
       "o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + WINDOW }.";
