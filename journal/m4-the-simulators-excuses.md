@@ -5,15 +5,43 @@ A review listed the places where the simulator's checks accepted too much. Each 
 | where | what it let through | now |
 | --- | --- | --- |
 | `VersionModels` | Nodes were never compared, so a row that was not owed could differ between them | Every row that anybody was given must be at every node, and `Comparison` demands the same rows from the same versions. No new answer may bear a stamp that a `progress` has covered |
-| `VersionModels` | A handed-over row was allowed, and not demanded | The same. `HandoverTest`, `UnlikeVersionsTest` and `LongHandoverTest` demand them |
-| `ProgramModel.isFinalThrough` | A row was owed under a `progress` only if one engine gave it too. An engine that stopped owed nothing | Rules that never wait are judged by the oracle alone, and an engine that stops fails the seed. For the others the oracle knows no needs. In the end it alone says what a program with one version owes, so this can hide a need that is too large, but no lost or wrong row. `KnownNeedsTest` has needs that were worked out by hand |
+| `VersionModels` | A handed-over row was allowed, and not demanded | It is demanded, under the `progress` at which the old rules make it final, if every version until then derives it. Only an output of which the reply warns is left out: that is W3's open part, and the analyzer's `Boundary` says which outputs those are. `HandoverTest`, `UnlikeVersionsTest` and `LongHandoverTest` do not take its word |
+| `ProgramModel.isFinalThrough` | A row was owed under a `progress` only if one engine gave it too. An engine that stopped owed nothing | Rules that never wait are judged by the oracle alone, and an engine that stops fails the seed. For the others the oracle knows no needs. But each row that the engine makes final must follow by the oracle, then and in the end, so no need that is too small can excuse a row as being from before a `start` or a version. One that is too large only moves a row to a later version, which owes it or has it handed over. So this can hide a late row, but no lost or wrong one. `KnownNeedsTest` has needs that were worked out by hand |
 | `Subscriber` | Any repeat on another connection | A row that the last `progress` covers never comes again, and one that the cursor knows of comes again only in the two cases of [K25](k25-a-resumed-subscriber-can-get-a-repeat.md). The other repeats were rows that came after the last `progress` of their connection |
 | `Operator` | Any refusal to move a shard or to remove a node | Some version of the catalog since the call must give the reason |
-| `Operator`, `NewVersions` | "Expired", on the node's word, and any reason why a version cannot start | The catalog must show that something has expired. That had hidden a bug: some pairs of accepted rules could not be planned together. One such refusal still passes, that of a blinded value matched with an open one, which is [a known issue](../docs/known-issues.md#bugs) |
+| `Operator`, `NewVersions` | "Expired", on the node's word, and any reason why a version cannot start | The catalog must show that something has expired. That had hidden a bug: some pairs of accepted rules could not be planned together. No such refusal passes any more |
 | `Simulation` | A program that could not be resumed was removed, and owed nothing | The subscribers of every removed program must have all that their `progress` promised |
-| `Losses` | No close ahead, write-off, or loss of a whole site | [The drills](../docs/simulator.md#what-a-seed-draws) have those. Only scripted tests lose a confirmed change of the catalog, or move a node |
+| `Losses` | No close ahead, write-off, or loss of a whole site | [The drills](../docs/simulator.md#what-a-seed-draws) have those. The later drills also lose confirmed changes of the catalog, put all machines of a site back, and demand `progress` beside a silent tally node. Only scripted tests move a node |
 | `Clerk.mayCheck` | The node's guard looked at only some answers | It was removed with W1, and the guard sees every new answer. It is off once a site has been written off, and there the drills check the same at the subscribers |
 
-**The tests.** Mutants name the checks of repeats, refusals, labels, restored sites, and answers and health during a silence.
+**The tests.** Mutants name the checks of repeats, refusals, labels, restored sites, lost changes, old machines, and answers and health during a silence.
 
-**What it cost.** `DrillsTest` adds 80 seeds to `bin/test`. The older seeds draw what they did, except that late starters and edited sources now keep to the compiler's budget, as a real node makes them.
+**What it cost.** `DrillsTest` adds 120 seeds to `bin/test`. The older seeds draw what they did, except that late starters and edited sources now keep to the compiler's budget, as a real node makes them.
+
+## The second reading
+
+Somebody who had not written them read the changes to the checks from 13ac1998 to 5acff63e, and the 20 mutants that were changed.
+`VersionModels` and `ProgramModel` are as strict as before, or stricter. `Losses` spares more disks only in a drill that restores a site. These places had become looser, or were looser than they had to be, and are mended:
+
+| where | what it let through | now |
+| --- | --- | --- |
+| `DepotRecord` | After a restore it forgot whatever the site's log lacked, even what the backup had | The site must have every committed entry of its backup |
+| `Operator` | A refusal for which only a later version than the refusing node's gave a reason | The reason must lie between the call and that node's version |
+| `Simulation` | Any close that was shown for a lost site | One that it made, or the close for ever of its write-off |
+| `Simulation` | An overdue disclosure at any depot, once some site was lost | Only at the lost site |
+| `Seals` | Answers that expired past a lost site's closes before it was written off | Only once it is written off |
+| mutant "one site vouches for an old disk" | It had come to remove two guards at once | It removes only its own again, and is caught |
+| mutant "a deployed program is read by the newest schema" | One of its two edits had been dropped | That edit is a mutant of its own, and is caught |
+
+Twelve other mutants are requoted with the same meaning or name one more check. Six name another test than before, and each still breaks the same line.
+
+Two checks were wrong, and are replaced:
+
+- Where a site and all tally disks were lost, a labeled answer can take the place of a lost one, below every cursor. Only the last subscribers saw it, and the judge took it for late (seed 10020064). Fresh subscribers now read every node before the judge expects no more, so a row that really is late still fails.
+- A late starter whose facts had expired was added again with no `start`, without asking the compiler. A rule that no output uses is checked only then, so it can be refused (seed 20121424, with replacements in every seed). Such a program is now left out.
+
+## What the later drills leave out
+
+- Changes are not lost where facts expire or a site is lost, since [the catalog's page](../docs/catalog.md#what-is-not) leaves those to the operator.
+- No scanner calls a site on old machines, and its clock is manual. What it would take before it hears a tally node is the README's first known issue.
+- No tally node is silenced in a fleet with a cap on disclosures, which waits for the catalog's quorum (seed 20021247, with replacements in every seed), or where a shard has one twin.
