@@ -40,6 +40,9 @@ Two checks were wrong, and are replaced:
 - Where a site and all tally disks were lost, a labeled answer can take the place of a lost one, below every cursor. Only the last subscribers saw it, and the judge took it for late (seed 10020064). Fresh subscribers now read every node before the judge expects no more, so a row that really is late still fails.
 - A late starter whose facts had expired was added again with no `start`, without asking the compiler. A rule that no output uses is checked only then, so it can be refused (seed 20121424, with replacements in every seed). Such a program is now left out.
 
+One demand has changed with the product. [To use a removed program's name again](p2-a-name-passed-to-another-program.md) now takes half of the open sites, as a replacement does.
+So that one call may wait while the only open site is silent (seed 20030005, with `-Dtallymark.replacing=50`). It must succeed once the site is back, and in any other silence at once.
+
 ## What the later drills leave out
 
 - Changes are not lost where facts expire or a site is lost, since [the catalog's page](../docs/catalog.md#what-is-not) leaves those to the operator.

@@ -1,4 +1,5 @@
 package dev.tallymark.simulator;
+import dev.tallymark.node.fleet.Site;
 
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
@@ -73,6 +74,14 @@ final class Silence {
     } else {
       fallSilent();
     }
+  }
+
+  boolean isAtTheOnlyOpenSite() {
+    return cluster.newestFleet().sites().values().stream()
+        .filter(Site::isOpen)
+        .map(Site::depot)
+        .toList()
+        .equals(List.of(depot.name()));
   }
 
   boolean hasBegun() {
