@@ -16,6 +16,8 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a fleet to version {@code to} from any version since {@code from}: it has the last value of
@@ -103,9 +106,39 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     changed.replaceAll(
         (item, value) ->
             item.charAt(0) == PROGRAM && value.length > 0
-                ? Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write)
+                ? sharing(
+                    value,
+                    Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write))
                 : value);
     return new Delta(from, to, changed);
+  }
+
+  /** The earlier bytes if they are the same, so that large news is not in memory twice. */
+  static byte[] sharing(byte @Nullable [] earlier, byte[] bytes) {
+    return earlier != null && Arrays.equals(earlier, bytes) ? earlier : bytes;
+  }
+
+  long bytes() {
+    return items.entrySet().stream().mapToLong(Delta::bytesOf).sum();
+  }
+
+  /** In parts that pass this size only by their last item. */
+  List<Delta> inParts(int partBytes) {
+    var parts = new ArrayList<Delta>();
+    long filled = partBytes;
+    for (Map.Entry<String, byte[]> item : items.entrySet()) {
+      if (filled >= partBytes) {
+        parts.add(new Delta(from, to, new TreeMap<>()));
+        filled = 0;
+      }
+      parts.getLast().items.put(item.getKey(), item.getValue());
+      filled += bytesOf(item);
+    }
+    return parts;
+  }
+
+  private static long bytesOf(Map.Entry<String, byte[]> item) {
+    return (long) item.getKey().length() + item.getValue().length;
   }
 
   /** All the nodes that have been removed, if it removes any. */

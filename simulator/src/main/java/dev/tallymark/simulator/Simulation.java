@@ -138,6 +138,7 @@ public final class Simulation {
     addFamilies();
     addLateStarters();
     addOffloaded();
+    addShrinking();
     if (workload.isBlinded()) {
       BlindedValues.watch(cluster, seen);
       if (isCapped()) {
@@ -252,6 +253,13 @@ public final class Simulation {
     var own = new Dice(new SplittableRandom(seed ^ 0x0FF10AD));
     for (int i = own.percent(15) ? own.between(1, 3) : 0; i > 0; i--) {
       addProgram("o" + i, name -> workload.offloaded(name, own), own.percent(20));
+    }
+  }
+
+  /** Other replacements seldom leave a row between two versions. */
+  private void addShrinking() {
+    if (seed >= Drills.FIRST_LATER_SEED && dice.percent(50)) {
+      addProgram(NewVersions.SHRINKING, versions::withLongWindows, false);
     }
   }
 
