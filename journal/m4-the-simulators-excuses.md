@@ -38,7 +38,7 @@ Twelve other mutants are requoted with the same meaning or name one more check. 
 Two checks were wrong, and are replaced:
 
 - Where a site and all tally disks were lost, a labeled answer can take the place of a lost one, below every cursor. Only the last subscribers saw it, and the judge took it for late (seed 10020064). Fresh subscribers now read every node before the judge expects no more, so a row that really is late still fails.
-- A late starter whose facts had expired was added again with no `start`, without asking the compiler. A rule that no output uses is checked only then, so it can be refused (seed 20121424, with replacements in every seed). Such a program is now left out.
+- A `start` leaves out the rules that no output uses, so a late starter was accepted with such a rule that would leak. It never ran, but the simulator threw when it planned that source with no `start` (seeds 20000194 and, with replacements in every seed, 20121424). Such a source is now drawn again.
 
 One demand has changed with the product. [To use a removed program's name again](p2-a-name-passed-to-another-program.md) now takes half of the open sites, as a replacement does.
 So that one call may wait while the only open site is silent (seed 20030005, with `-Dtallymark.replacing=50`). It must succeed once the site is back, and in any other silence at once.
@@ -46,5 +46,5 @@ So that one call may wait while the only open site is silent (seed 20030005, wit
 ## What the later drills leave out
 
 - Changes are not lost where facts expire or a site is lost, since [the catalog's page](../docs/catalog.md#what-is-not) leaves those to the operator.
-- No scanner calls a site on old machines, and its clock is manual. What it would take before it hears a tally node is the README's first known issue.
+- A site on old machines has its line up. What it takes while it reaches no tally node is the README's first known issue.
 - No tally node is silenced in a fleet with a cap on disclosures, which waits for the catalog's quorum (seed 20021247, with replacements in every seed), or where a shard has one twin.

@@ -49,7 +49,7 @@ final class DepotRecord {
   private int schemaRevision;
   private boolean mending;
   private boolean lost;
-  private boolean onOldMachines;
+  
   private boolean wasRestored;
 
   /** It has only a backup of its log, and has not gone on from that yet. */
@@ -133,10 +133,7 @@ final class DepotRecord {
     restoring = true;
   }
 
-  /** Meanwhile no scanner calls it, and what it writes by itself is not part of its history. */
-  void setOnOldMachines(boolean old) {
-    onOldMachines = old;
-  }
+  
 
   boolean wasRestored() {
     return wasRestored;
@@ -165,7 +162,7 @@ final class DepotRecord {
   }
 
   private void read(CommittedLog log) {
-    if (!log.leads() || onOldMachines) {
+    if (!log.leads()) {
       return;
     }
     if (restoring) {

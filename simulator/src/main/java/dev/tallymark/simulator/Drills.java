@@ -92,10 +92,9 @@ final class Drills {
     if (later && dice.percent(80)) {
       rollback = Optional.of(new Rollback(cluster, dice.split(), shape, tell));
     }
-    // Old machines that close by their clocks begin a second history before they hear anybody.
-    if (later && !shape.wallClock() && dice.percent(40)) {
-      DepotRecord depot = scanners.apply(dice.among(spared)).depot();
-      oldMachines = Optional.of(new OldMachines(cluster, dice.split(), shape, depot, tell));
+    if (later && dice.percent(40)) {
+      Scanner scanner = scanners.apply(dice.among(spared));
+      oldMachines = Optional.of(new OldMachines(cluster, dice.split(), shape, scanner, tell));
     }
   }
 

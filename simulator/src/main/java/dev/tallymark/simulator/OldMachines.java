@@ -8,19 +8,20 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * All machines of a site go back to one earlier moment, with no {@code restore}. The site must stop
- * by itself, and serve again when its newer disks are brought back.
+ * All machines of a site go back to one earlier moment, with no {@code restore}. Its line is up, so it must take nothing, and serve again when its newer disks are brought back.
  */
 final class OldMachines {
   private final Cluster cluster;
+  private final Scanner scanner;
   private final DepotRecord depot;
   private final Consumer<String> tell;
   private Map<String, FakeDisk.Copy> older = Map.of();
   private Map<String, FakeDisk.Copy> newer = Map.of();
 
-  OldMachines(Cluster cluster, Dice dice, Shape shape, DepotRecord depot, Consumer<String> tell) {
+  OldMachines(Cluster cluster, Dice dice, Shape shape, Scanner scanner, Consumer<String> tell) {
     this.cluster = cluster;
-    this.depot = depot;
+    this.scanner = scanner;
+    depot = scanner.depot();
     this.tell = tell;
     cluster.world().after(dice.between(0, shape.millis()), () -> older = copies());
   }
@@ -33,8 +34,9 @@ final class OldMachines {
     }
     tell.accept("the machines of " + depot.name() + " go back");
     newer = copies();
-    depot.setOnOldMachines(true);
     startFrom(older);
+    // The record objects if the site commits this, or anything else, on top of its old log.
+    scanner.probe(() -> {});
     return true;
   }
 
@@ -49,7 +51,7 @@ final class OldMachines {
     Violation.check(unnoticed().findAny().isEmpty(), "an old copy stays stopped", depot.name());
     tell.accept(depot.name() + " gets its newer disks");
     startFrom(newer);
-    depot.setOnOldMachines(false);
+    
   }
 
   private Map<String, FakeDisk.Copy> copies() {

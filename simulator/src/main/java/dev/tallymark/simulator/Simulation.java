@@ -353,11 +353,7 @@ public final class Simulation {
         fleet -> {
           tell(name + " comes too late for its facts");
           long since = fleet.retention().expiredThrough() + 1;
-          var later = new Change.AddProgram(name, add.source(), since, true);
-          // A `start` leaves out the rules that no output uses, and one of those may be refused.
-          if (workload.isAccepted(later)) {
-            addProgram(0, later, draw, toBeRemoved);
-          }
+          addProgram(0, new Change.AddProgram(name, add.source(), since, true), draw, toBeRemoved);
         });
   }
 
