@@ -1,7 +1,7 @@
 # The simulator's campaigns after the fixes
 
 The aim is 50,000 new seeds, half of them blinded, with no failure after the last fix. **It has not been met.** A warm seed takes about 0.8 s of CPU, so that is 11 hours of one core.
-Every campaign is below, also those that failed. Plain seeds from 600,000 on alternate with blinded ones from 2,000,000 on. The drills are from 10,000,000 on, and their campaigns began there unless a row says otherwise.
+Every campaign is below, also those that failed. Plain seeds from 600,000 on alternate with blinded ones from 2,000,000 on. The drills are from 10,000,000 on, the later drills from 20,000,000 on, and their campaigns began there unless a row says otherwise.
 From a1e5a642 on, a replacement that "cannot be planned" did not fail its seed, unless the row says so.
 The CPU is that of the whole process on an overloaded machine, with about 270 s of warming up.
 
@@ -19,6 +19,15 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 | 82b89455 | 603400, 2003400 | 414 | 0 | 1.70 s |
 | 82b89455 | drills | 791 | 0 | 1.36 s |
 | b3655d1d, where only the known refusal of a blinded value passes | 603700, 2003700, 10002000 | 432 | 0 | 1.79 s |
+| 5acff63e, where no such refusal passes | 620000, 2020000, 10020000 | 1,644 | 2: a refusal (1), a labeled answer (11) | 1.23 s |
+| the same, with the first later drills and replacements in every seed | 621000, 2021000, 20021000, 20121000 | 464 | 11: a refusal (1), a newcomer (12), five lone twins (13), four sites on old machines (14) | 2.98 s |
+| the same, with (12) to (14) dealt with | 621200, 2021200, 20021200, 20121200 | 896 | 6: three refusals (1), a cap (13), a change that was not lost (15), an unused rule (16) | 2.59 s |
+| f3514cf2, with replacements in half of the seeds | 622000, 2022000, 10022000, 20022000 | 2,297 | 11: nine refusals (1), two changes that were not lost (15) | 1.60 s |
+| 0b5ca66c | 623000, 2023000, 10023000, 20023000 | 1,200 | 3 refusals (1) | 1.47 s |
+| 0b5ca66c, under five squeezes at once, with replacements in half of the seeds | 10030000, 20030000 | 303 | 1: a name (17) | 3.23 s |
+| 0b5ca66c, with shortened windows | 20000000 | 273 | 1: an unused rule (16) | 2.91 s |
+| 7b70263f, with scanners at old machines | 20000000 | 271 | 1: the same seed (16) | 2.92 s |
+| 7b70263f | 624000, 2024000, 10024000 | 438 | 1 refusal (1) | 1.81 s |
 
 1. **The product, open in part.** Rules that are accepted alone could not be planned beside their predecessor or with an end: too complex, or blinded and open values in one column. The replacement, table or deploy gets 422, and nothing changes. See [W3](w3-a-shorter-window-lost-alerts.md).
 2. The simulator drew a late starter without the compiler's budget, and took over two minutes on it.
@@ -30,3 +39,10 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 8. **The product, fixed:** [a replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md).
 9. **The product, fixed since:** [a backup can lack facts that streamed](a-backup-can-lack-facts-that-streamed.md).
 10. The simulator counted closes that a depot had made after its close ahead, which nobody had promised to save. Only the first of the three was traced.
+11. The judge took an answer for late that no subscriber had been placed to see. [The check is replaced](m4-the-simulators-excuses.md#the-second-reading).
+12. **The product, fixed:** [a replacement waited for a newcomer's closes](a-replacement-waited-for-a-newcomers-closes.md).
+13. The new drill silenced a shard's only twin, or took the quorum from a fleet with a cap on disclosures. Neither is promised to go on.
+14. **The product, fixed since:** [machines that were rolled back wrote to their old log although their line was up](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up). Only the first was traced. The drill overlooked that until the fix, and no longer does.
+15. The new drill added a program under a name that it took for lost, though the catalog still had it. It now looks first.
+16. The simulator planned a source with no `start` that is accepted only with one. [It is drawn again](m4-the-simulators-excuses.md#the-second-reading).
+17. [A name is used again only with half of the open sites](p2-a-name-passed-to-another-program.md), and the only open one was silent. That is a cost of that fix, which the drill now allows.
