@@ -27,18 +27,20 @@ public final class Catalogs {
   private Catalogs() {}
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
-  public static Catalog member(Host host, Genesis genesis) {
-    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
+  public static Catalog member(Host machine, Genesis genesis) {
+    var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
+    var builds = new Builds(machine.clock(), copy);
+    Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, copy, offers);
+    var follower = new Follower(host, copy, offers, builds);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy, offers);
     var survey = new Survey(host, copy, herald);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, survey, herald, follower)
+            ? new Voter(host, copy, survey, herald, follower, builds)
             : null;
     host.network()
         .listen(
@@ -48,6 +50,7 @@ public final class Catalogs {
               switch (message) {
                 case Message.PullPage pull -> offers.send(from, pull);
                 case Message.Have have -> {
+                  builds.heard(from, have);
                   follower.heard(from, have);
                   herald.heard(from, have);
                   if (herald.audience().contains(from)) {
@@ -88,10 +91,11 @@ public final class Catalogs {
   /** For a depot node. It loads nothing of Raft. */
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
+    var builds = new Builds(host.clock(), copy);
     var offers = new Offers(host, copy, 0);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, copy, offers);
-    var loan = new SiteLoan(host, copy, offers);
+    var follower = new Follower(host, copy, offers, builds);
+    var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy, offers);
     host.network()
         .listen(
             Topic.CATALOG,
@@ -103,6 +107,8 @@ public final class Catalogs {
                       node -> copy.isTally(node) || loan.borrowsFrom(node));
               if (message instanceof Message.PullPage pull) {
                 offers.send(from, pull);
+              } else if (message instanceof Message.Pull pull && pull.takesPages()) {
+                builds.noteCurrent(from);
               }
               follower.receiveFromTally(from, message);
               loan.receive(from, message);
