@@ -49,7 +49,7 @@ final class DepotRecord {
   private int schemaRevision;
   private boolean mending;
   private boolean lost;
-  
+
   private boolean wasRestored;
 
   /** It has only a backup of its log, and has not gone on from that yet. */
@@ -132,8 +132,6 @@ final class DepotRecord {
     wasRestored = true;
     restoring = true;
   }
-
-  
 
   boolean wasRestored() {
     return wasRestored;

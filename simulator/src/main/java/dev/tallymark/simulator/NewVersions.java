@@ -1,22 +1,21 @@
 package dev.tallymark.simulator;
-import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.oracle.random.WindowedPrograms;
-import dev.tallymark.oracle.random.Variants;
-import dev.tallymark.node.fleet.Change;
-import java.util.function.UnaryOperator;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
+import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
@@ -28,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -89,16 +89,22 @@ final class NewVersions {
   /** Several requests may be under way at once. */
   void perhapsReplace(Deployment program) {
     boolean shrinks = program.name().startsWith(SHRINKING);
-    for (int left = shrinks || (replacing && dice.percent(70)) ? dice.between(1, 3) : 0; left > 0; left--) {
+    for (int left = shrinks || (replacing && dice.percent(70)) ? dice.between(1, 3) : 0;
+        left > 0;
+        left--) {
       long delay = dice.upToOneOf(100, shape.millis() / 3, shape.millis());
       var request =
           new NewSource(
               program.name(),
               program.origin(),
-              edited(program, shrinks ? text -> withWindows(text, dice.between(1, 4)) : this::withOtherNumbers),
+              edited(
+                  program,
+                  shrinks ? text -> withWindows(text, dice.between(1, 4)) : this::withOtherNumbers),
               program.schemaRevision(),
               program.options().localWork(),
-              shrinks && dice.percent(70) ? OptionalLong.of(workload.eventTime(dice.between(6, Workload.LAST))) : timeNear(delay),
+              shrinks && dice.percent(70)
+                  ? OptionalLong.of(workload.eventTime(dice.between(6, Workload.LAST)))
+                  : timeNear(delay),
               "admin",
               0);
       ask(
@@ -181,10 +187,15 @@ final class NewVersions {
   /** A program for {@link #SHRINKING}. */
   Change.AddProgram withLongWindows(String name) {
     while (true) {
-      String drawn = dice.percent(50) ? Variants.member(dice.among(Variants.SILENCES), 6, dice.random()) : WindowedPrograms.of(dice.random());
+      String drawn =
+          dice.percent(50)
+              ? Variants.member(dice.among(Variants.SILENCES), 6, dice.random())
+              : WindowedPrograms.of(dice.random());
       String text = withWindows(drawn, LONG_WINDOW);
       var add = new Change.AddProgram(name, text, 0, true);
-      if (!text.equals(drawn) && !(shape.wallClock() && text.contains("tick(")) && compiles(name, text, LocalWork.AT_DEPOTS)) {
+      if (!text.equals(drawn)
+          && !(shape.wallClock() && text.contains("tick("))
+          && compiles(name, text, LocalWork.AT_DEPOTS)) {
         return add;
       }
     }
@@ -208,7 +219,8 @@ final class NewVersions {
   private String edited(Deployment program, UnaryOperator<String> edit) {
     for (int left = TRIES; left > 0; left--) {
       String text = edit.apply(program.source());
-      if (!text.equals(program.source()) && compiles(program.name(), text, program.options().localWork())) {
+      if (!text.equals(program.source())
+          && compiles(program.name(), text, program.options().localWork())) {
         return text;
       }
     }

@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * All machines of a site go back to one earlier moment, with no {@code restore}. Its line is up, so it must take nothing, and serve again when its newer disks are brought back.
+ * All machines of a site go back to one earlier moment, with no {@code restore}. Its line is up, so
+ * it must take nothing, and serve again when its newer disks are brought back.
  */
 final class OldMachines {
   private final Cluster cluster;
@@ -51,7 +52,6 @@ final class OldMachines {
     Violation.check(unnoticed().findAny().isEmpty(), "an old copy stays stopped", depot.name());
     tell.accept(depot.name() + " gets its newer disks");
     startFrom(newer);
-    
   }
 
   private Map<String, FakeDisk.Copy> copies() {

@@ -1,10 +1,10 @@
 package dev.tallymark.simulator;
-import dev.tallymark.node.fleet.Site;
 
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;

@@ -407,8 +407,9 @@ public final class Simulation {
         3L * shape.millis(),
         () ->
             Stream.concat(
-                busyOperator().filter(_ -> !(silence.isAtTheOnlyOpenSite() && operator.waitsOnlyForNames())),
- scripts.stream()
+                busyOperator()
+                    .filter(_ -> !(silence.isAtTheOnlyOpenSite() && operator.waitsOnlyForNames())),
+                scripts.stream()
                     .filter(script -> others.contains(script.depot()) && !script.isDone())
                     .map(script -> script.depot().name())));
     if (!shape.wallClock()) {

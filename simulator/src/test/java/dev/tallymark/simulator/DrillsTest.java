@@ -46,7 +46,7 @@ class DrillsTest {
             "sites on old machines",
             "tally nodes silent while depots closed",
             "names used again",
- "answers handed over")
+            "answers handed over")
         .allSatisfy(count -> assertThat(count).isPositive());
   }
 }
