@@ -138,6 +138,7 @@ public final class Simulation {
     addFamilies();
     addLateStarters();
     addOffloaded();
+    addShrinking();
     if (workload.isBlinded()) {
       BlindedValues.watch(cluster, seen);
       if (isCapped()) {
@@ -255,6 +256,13 @@ public final class Simulation {
     }
   }
 
+  /** Other replacements seldom leave a row between two versions. */
+  private void addShrinking() {
+    if (seed >= Drills.FIRST_LATER_SEED && dice.percent(50)) {
+      addProgram(NewVersions.SHRINKING, versions::withLongWindows, false);
+    }
+  }
+
   /** If its facts have expired it is left out. */
   private void addUnlessTooLate(Change.AddProgram add) {
     operator.after(
@@ -345,11 +353,7 @@ public final class Simulation {
         fleet -> {
           tell(name + " comes too late for its facts");
           long since = fleet.retention().expiredThrough() + 1;
-          var later = new Change.AddProgram(name, add.source(), since, true);
-          // A `start` leaves out the rules that no output uses, and one of those may be refused.
-          if (workload.isAccepted(later)) {
-            addProgram(0, later, draw, toBeRemoved);
-          }
+          addProgram(0, new Change.AddProgram(name, add.source(), since, true), draw, toBeRemoved);
         });
   }
 
@@ -403,7 +407,8 @@ public final class Simulation {
         3L * shape.millis(),
         () ->
             Stream.concat(
-                busyOperator(),
+                busyOperator()
+                    .filter(_ -> !(silence.isAtTheOnlyOpenSite() && operator.waitsOnlyForNames())),
                 scripts.stream()
                     .filter(script -> others.contains(script.depot()) && !script.isDone())
                     .map(script -> script.depot().name())));
