@@ -12,8 +12,20 @@ Raising the version of all plans would have restarted every program, in the midd
 
 **Cost.** Each start of a tally node analyzes every program once more, in the background. Such a program reads its look-back again after the upgrade. A depot that is off puts that off.
 
-**What is left.** Rows that the old plan lost below that `progress` stay lost. If the new plan would need facts that have expired or are written off, no run could rebuild the state, so the old plan runs on and the log says so.
-`OutdatedPlansTest` pins that as a known bug.
+## If no new plan can be made
+
+**How it showed.** If the new plan needed facts that had expired or were written off, the old one ran on, and gave false answers as final. It did so during the upgrade too.
+
+**Fix.** No run can rebuild that state, so such a program is now suspended, and says why. It goes on by itself if it gets a new plan.
+`EarlierPlanners.mayBeUnsafe` decides that from the stored plan: it lacks a wait that this build has for the same rules, in a decision or in the life of a table, or it ends by the old guards and has a wait that may ask for nothing. `UnsafePlansTest` shows it.
+
+We held the test against the real plans of commit 08e68a77 for about 1,200 random programs, half of them with odd times. It named all 15 whose plan gave a wrong answer on random facts, and 27 others. It named none of the 32 programs in the examples and documents.
+
+**Cost.** Those 27 would be suspended though we found no harm in their plans. An old plan can still answer in the seconds that the first upgraded node takes to examine it, and for a second after a resume.
+
+**What is left.** Rows that the old plan lost below its `progress` stay lost. And a plan that only lacks the guards of its start runs on. All its answers are true, and it gives every row that was not final at the start, which is what `start` promised when it was added.
+It hides only a row that was final by then and is derived again later. No new run can give that row, since it may rest on a fact that has expired.
+To suspend for that would end every `reached` that was added with the default `start`, for good, in any fleet with a retention. `OutdatedPlansTest` pins it as a known bug.
 
 ## Attempts to break it
 

@@ -39,6 +39,7 @@ import dev.tallymark.language.core.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Turns an analyzed program into a plan, by a row of rewrites and then placement. */
@@ -46,17 +47,26 @@ public final class Planner {
   private Planner() {}
 
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
+    return plan(analysis, layout, () -> false);
+  }
+
+  /**
+   * For rules that were made from a program, of which {@code isAccepted} says whether it has a
+   * plan.
+   */
+  static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
             .then(
                 _ ->
-                    Order.remembering(() -> Blinding.plan(analysis, layout, Planner::planOnValues)))
+                    Order.remembering(
+                        () -> Blinding.plan(analysis, layout, Planner::planOnValues, isAccepted)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
             && layout instanceof Layout.Fleet(int shards, LocalWork asked)
             && asked == LocalWork.ON_SHARDS
-        ? plan(analysis, new Layout.Fleet(shards))
+        ? plan(analysis, new Layout.Fleet(shards), isAccepted)
         : plan;
   }
 

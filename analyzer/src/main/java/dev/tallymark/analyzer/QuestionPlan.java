@@ -27,16 +27,11 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
     return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
-        .then(
-            run ->
-                plan(
-                    run.analysis(),
-                    layout,
-                    kept(run.analysis(), run.startPoint(), expiredThrough)));
+        .then(run -> plan(run, layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
   }
 
-  private static Result<QuestionPlan> plan(Analysis analysis, Layout layout, StartPoint covered) {
-    return Compiler.plan(analysis, layout, FirstFact.narrow(analysis, covered))
+  private static Result<QuestionPlan> plan(Compiler.Run run, Layout layout, StartPoint covered) {
+    return Compiler.plan(run, layout, FirstFact.narrow(run.analysis(), covered))
         .then(compiled -> Result.of(new QuestionPlan(compiled, covered), List.of()));
   }
 

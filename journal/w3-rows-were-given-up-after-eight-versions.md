@@ -1,0 +1,17 @@
+# W3: rows were given up after eight versions
+
+**How it showed.** A version waited until `t + strlen(p) * 100h`, and nine more of that kind followed it. Its open rows never came, and the reply only warned of that.
+By reading we found a silent relative: once a full catalog had dropped a program's ended versions, the next replacement lost their open rows, whatever their waits.
+
+**Cause.** `Predecessors` kept at most eight whose waits have no known end. `Lineage` looked for predecessors only in the list of versions.
+
+**Fix.** There is no limit, and a run's own predecessors count even if the list has lost them. If they no longer fit the planner's budget or the catalog, or their facts have expired, the change is refused and nothing is lost.
+Only the author can give such rows up, with `handover=false` on a replacement, which may have the same text. The version records that, so no later one goes back to those rules. The 422 of a replacement, a table, a resume and a change of priority names that way.
+
+**Tests.** `LongHandoverTest.aWaitWithNoKnownEndOutlastsAnyNumberOfItsLike`, `OwedRowsTest`, `ReplaceIT`, and three mutants.
+
+**Cost.** Each such version stays in the plan until its rows are given up, so in the end a replacement or a table is refused. The sources of predecessors now count against the catalog's quota.
+An earlier build cannot read a version that was made with `handover=false`.
+
+**What is left.** Once the facts of such a version have expired, no new run can be planned beside it. If one of its rows is still open, that refusal is right: whether the new rules derive the row depends on facts that are gone.
+If none is open the refusal is needless, but only the engines of the running plan know that, and a suspended one has lost them. We did not build a way to ask them. `OwedRowsTest` pins it as a known bug.
