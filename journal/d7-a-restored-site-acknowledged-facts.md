@@ -42,3 +42,5 @@ Members that have both just started now run the same check before they take a ca
 **Test.** `RestoredSiteTest.machinesThatWereRolledBackWholeAcknowledgeNothingIfTheirLineIsUp`, and `aSiteThatStartsWhileItIsCutOffRefusesNoCall` for the ordinary case.
 
 **Cost.** After both members have restarted, the first acknowledgement comes a round trip later, or 1.4 s later if the site is cut off. Calls wait meanwhile, and are not refused. The pair's `State` has one more flag.
+
+**Attempts to break it.** On real processes, three such returns with no mark, and a scanner that called every 10 ms, gave no 200. The newer disk then brought the site back.

@@ -28,3 +28,5 @@ Without its footer RocksDB reads nothing of a file, so the other's bad block has
 So only entries of the log are taken from them, and only where the chain of digests proves each. That also saves the intact entries of a bad block that is not compressed.
 `DamagedDirectoryTest` has a bad footer, a lost end with a lost sector, and random damage, and `MendingTest` has an entry that is proved and one that is not.
 It costs one more reading of a damaged store, when an entry is first missed, with one file at a time outside the heap. Where the log ended is still believed only under a checksum.
+
+Four more pairs of bad bits and lost sectors, in table files and write-ahead logs, healed alone under load with the spare wiped. In three of them facts were expiring.

@@ -36,3 +36,6 @@ So does a lost program that somebody added by hand and removed again before the 
   It now compares the gaps of both histories, and takes away only what is older than their first parting (`LostChangesTest`).
 
 A program whose first version still owed answers was recovered, and each version gave those of its own time (`RecoveredVersionsTest`).
+
+On real processes, each of these gave back every fact and answer: both members lost and restored from their spare; every disk of the fleet lost and restored from two backups, also with the site's newer than the catalog's, and from the site's alone;
+a backup restored beside a live partner, or into a spare, with power cuts as it started. `salvage` kept added columns, late facts and a carried fact, and sending its output to the same site stored nothing twice.

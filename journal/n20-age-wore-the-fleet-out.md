@@ -34,3 +34,6 @@ News of over 1 MiB to or from a depot is now only offered (`Offers`). The receiv
 `PagesTest` and `ManyTablesTest.aDepotWithAnEmptyDiskIsSentALargeCatalogInPages` show it. It costs a round trip for each 256 KiB, three new messages, and trailing fields in three others. A node of an older build is sent whole news as before.
 
 **Attempts to break it.** `SourceItems` was read against a version's number that is used again, a program that is removed and added again, a disk of an earlier build, and a depot that is upgraded in between. Nothing was found.
+
+With 9 MB of programs and 64 MiB of heap, each member was then refilled from the tally nodes and from its partner. But both ended when every tally node lost its disk: each held its old catalog, its offer of that, and the new one twice.
+A depot now withdraws its offers when it begins to fetch, and keeps a program that has not changed in place of the new copy. The same run then ended well.

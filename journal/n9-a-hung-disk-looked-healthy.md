@@ -12,3 +12,5 @@ To its peers it is dead, so a spare or another twin takes over. It starts again 
 **Cost.** A sync that is merely that slow restarts the node's state machines. The limit doubles each time, so such a disk still gets work done.
 
 **Attempts to break it.** By reading only: a write that hangs stops the node's first thread, so its peers take it for dead, and every thread's syncs go through the one watch. A read that hangs on a side thread alone, while syncs return, is not watched. We know of no device that fails so.
+
+Later we froze the file systems of a member, a whole site, a tally node and all tally nodes under load, for 2 to 14 s, some with a power cut just after. The fleet healed each time.

@@ -15,3 +15,5 @@ A streamed answer is durable too, but the point of its fact is known only from t
 ## Attempts to break it
 
 We read every way out of a log: streams with and without a filter, long batches, keep-alives, pages and their cursors, answers that waited for their version, and copies from another node. Each waits for the sync. We ran no new power cuts.
+
+Later, under load and real power cuts of one, some or all nodes, with old, empty and damaged disks and moves of a shard between them, no delivered answer was false or gone in two runs of 21 faults together.
