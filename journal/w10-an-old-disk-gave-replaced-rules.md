@@ -22,3 +22,6 @@ We found three ways, and all are mended.
 - By reading, a node could confirm a fence, go back to an old disk and ask the sites before those had saved it. The final reply of [N14](n14-a-fence-outlived-the-quorum.md) now comes after the sites have.
 
 `OldDiskRulesTest` shows the first two.
+
+A fourth was found later. A member that a spare had replaced, and that had not heard so, spoke for its site although the new pair had saved the fence. A site now counts only when all its nodes but one have replied, which includes one of any pair.
+That changes nothing for a site with no spare. `OldDiskRulesTest` shows it, with a mutant.
