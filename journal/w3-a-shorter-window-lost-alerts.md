@@ -40,7 +40,7 @@ The planner gave up after splitting eight relations that mix constants with blin
 `BlindedHandoverTest` and `LongHandoverTest` show the last two, and seed 144 the first. The cost is that planning a hostile replacement can take 40 s of a worker.
 Seed 2000633 was refused for its start alone. A rule equated a blinded variable with a constant, and once that test had moved to the depots, a lookup in a table had only the token. `Blinding` now tries again with the constant in its place, which `LongHandoverTest` shows. The simulator excuses no such refusal any more.
 That program now gets a plan, but the seed still fails: on a loaded machine it was in the analyzer when its 120 s ran out, and we have not found out why.
-A relative is still open, and was not attempted: a count that looks a blinded value up in a table is accepted alone, and refused once its run has a start and an end. `LongHandoverTest` pins it. With `-Dtallymark.replacing=100`, seeds 2010059 and 2010083 fail with that refusal.
+[Its relatives have an entry of their own.](blinded-programs-could-not-be-planned-again.md)
 A resume over HTTP had three drafts for a run that was planned with more, and so kept the old look-back. It now has the same budget (`ReplannedHandoverTest`).
 
 ## What cannot be fixed
@@ -50,7 +50,7 @@ A resume over HTTP had three drafts for a run that was planned with more, and so
   So the reply's `warnings` name each such output. A test in `VersionBoundariesTest` is marked as a known bug for it.
 - **A 422 while an old wait is still open and its facts have expired.** Whether the new rules derive that row depends on the facts that are gone. The refusal names the stretch, and ends with the wait.
 
-One limit is left that could be lifted only at a cost without bound. Where nothing bounds a wait, as with `u <= t + strlen(p) * 1h`, the old rules must run for ever. A run keeps eight such predecessors, and the reply's `warnings` name one that it gives up. `ask` keeps them all. `LongHandoverTest` pins it.
+Where nothing bounds a wait, the old rules must run for ever. [No number of such versions loses a row.](w3-rows-were-given-up-after-eight-versions.md)
 
 ## Attempts to break it
 
@@ -61,7 +61,7 @@ One limit is left that could be lifted only at a cost without bound. Where nothi
 - **A row of the new version's own could bear the old, longer need.** `Handover.finalBy` leaves such rows out, which `VersionBoundariesTest` pins. But it went by the start of the run, so after a resume or a change of priority it took over the rows that its version had just given.
   A node that was away got them with the old need, as the promise check's `versions` with seed 421 showed. Such a run's start point now holds the time at which its version began (`ResumedHandoverTest`).
 - **A runaway could no longer be cured by replacing it.** Its rules ran on beside the mended ones, and got those suspended too. `NarrowerRules` now shows when new rules only add conditions to old ones that never wait. The old ones derive each such row no later, so nothing is taken over.
-  Otherwise only the old rules can tell which rows both derive, and to skip them would lose answers. The reply then warns, and names the two cures. `ReplacedRunawayTest` has both cases, and pins the second as a known bug.
+  Otherwise only the old rules can tell which rows both derive, and to skip them would lose answers. The reply then warns, and names the two cures. `ReplacedRunawayTest` has both cases. [Rules that wait came later.](replacing-a-runaway-did-not-cure-it.md)
 - **Slow planning held back other programs' answers.** A replacement with no `start` is planned behind its fence, and waited there for the one thread on which all single programs were planned. It now reserves threads before it puts up the fence, so at most two such requests are planned at once at a node.
   A table with no `from` still holds all its readers while the slowest is planned. `SlowPlanningTest` has both, and pins the second.
 - **To put an earlier text again got the 422 of a `restore`,** whose advice was to do just that. Such a text was always read under its old schema. It is now read under the newest if it is refused for that reason, and `ReplaceIT` shows it.
@@ -74,4 +74,4 @@ It accepts a row only under a version whose own rules stamp it within that versi
 The moment and the need do not enter that test, and every `T` has such rows. So that check passes only if they are lost, which is W3, or if every shorter window is refused, which is allowed only where nothing else can be done. V1 says that a row which both versions derive comes once.
 In three kept records all 448 of its findings were such rows: the labeled version derived each before its beginning, an earlier one derived it within the labeled one's time, and no version derived it in its own. It found nothing else.
 The present check accepts such a row only if both versions derive it, demands the needs of both in its seal, and holds it to the closes of both. It also demands these rows, and no longer excuses one from before a start. So it is stricter in all else.
-It demands them only between neighbouring sources, for rows with the column `at`. The simulator allows them and does not demand them, so the rest is left to the tests above.
+It demands them only between neighbouring sources, for rows with the column `at`. The simulator demands them for every output of which the reply does not warn.

@@ -106,6 +106,17 @@ class OwedRowsTest {
     assertThat(ann.rowsAt("t0", program)).containsExactly("A v4");
   }
 
+  @Test
+  @KnownBug("once the last of them has come")
+  void nothingHasToBeGivenUpOnceTheyHaveAllCome() {
+    Deployment program = expireTheFactsOfAnEndlessWait();
+    close(200);
+
+    assertThat(ann.replace(program, missing("1h"), 200 * HOUR))
+        .as("once the last of them has come")
+        .isEqualTo(done(200 * HOUR, "p"));
+  }
+
   private Deployment expireTheFactsOfAnEndlessWait() {
     ann.deploy("p", ENDLESS);
     fleet.scan("A", "d000", HOUR, "arrive");
