@@ -111,29 +111,32 @@ class OldDiskRulesTest {
   }
 
   /** The other two nodes of d000 have saved the fence, and d001 is stale and streams. */
-@Test
-void norDoesAMemberThatASpareHasReplaced() {
-fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
-fleet.startDepotNode("d000-c");
-fleet.close(1_000, "d000", "d001", "d002");
-fleet.world.run(20_000);
-var old = fleet.tally("t0").disk().copy();
-List.of("d000-a", "d001-a", "d001-b").forEach(node -> fleet.catalog.setCutOff(node, true));
-fleet.world.network().cut(List.of("d000-a"), List.of("d000-b", "d000-c"));
-fleet.world.run(20_000);
-assertThat(admin.replace(program, hits("depart"), 2_000)).isEqualTo(done(2_000, "hit"));
+  @Test
+  void norDoesAMemberThatASpareHasReplaced() {
+    fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
+    fleet.startDepotNode("d000-c");
+    fleet.close(1_000, "d000", "d001", "d002");
+    fleet.world.run(20_000);
+    var old = fleet.tally("t0").disk().copy();
+    List.of("d000-a", "d001-a", "d001-b").forEach(node -> fleet.catalog.setCutOff(node, true));
+    fleet.world.network().cut(List.of("d000-a"), List.of("d000-b", "d000-c"));
+    fleet.world.run(20_000);
+    assertThat(admin.replace(program, hits("depart"), 2_000)).isEqualTo(done(2_000, "hit"));
 
-fleet.catalog.setCutOff("t0", true);
-fleet.world.network().cut(List.of("t0"), List.of("t1", "t2", "d000-b", "d000-c", "d002-a", "d002-b"));
-fleet.tally("t0").restore(old);
-fleet.tally("t0").start();
-fleet.scan("old", "d001", 3_000, "arrive");
-fleet.world.run(20_000);
+    fleet.catalog.setCutOff("t0", true);
+    fleet
+        .world
+        .network()
+        .cut(List.of("t0"), List.of("t1", "t2", "d000-b", "d000-c", "d002-a", "d002-b"));
+    fleet.tally("t0").restore(old);
+    fleet.tally("t0").start();
+    fleet.scan("old", "d001", 3_000, "arrive");
+    fleet.world.run(20_000);
 
-assertThat(admin.rowsAt("t0", program)).isEmpty();
-}
+    assertThat(admin.rowsAt("t0", program)).isEmpty();
+  }
 
-private void replaceAndGoBack(Runnable beforeTheStart) {
+  private void replaceAndGoBack(Runnable beforeTheStart) {
     fleet.close(1_000, "d000", "d001", "d002");
     fleet.world.run(20_000);
     var old = fleet.tally("t0").disk().copy();

@@ -196,11 +196,21 @@ final class ScriptedFleet {
   }
 
   void startDepot(String depot) {
-    site(depot).forEach(this::startDepotNode); }
+    site(depot).forEach(this::startDepotNode);
+  }
 
-void startDepotNode(String name) {
-members.put(name, world.start(name, host -> new DepotNode(host, genesis.atRevision(0), catalogAt(host), keys.getOrDefault(name, SmallFleet.cipher()))));
-}
+  void startDepotNode(String name) {
+    members.put(
+        name,
+        world.start(
+            name,
+            host ->
+                new DepotNode(
+                    host,
+                    genesis.atRevision(0),
+                    catalogAt(host),
+                    keys.getOrDefault(name, SmallFleet.cipher()))));
+  }
 
   void startTally(String name) {
     tallies.put(name, world.start(name, this::bootTally));

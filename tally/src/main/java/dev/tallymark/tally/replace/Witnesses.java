@@ -239,7 +239,8 @@ public final class Witnesses {
       then.run();
     } else {
       List<String> tallies = catalog.current().tallies();
-      Stream.concat(tallies.stream(), openSites().stream().flatMap(site -> site.nodes().stream())).filter(node -> tallies.contains(node) || !reports.containsKey(node))
+      Stream.concat(tallies.stream(), openSites().stream().flatMap(site -> site.nodes().stream()))
+          .filter(node -> tallies.contains(node) || !reports.containsKey(node))
           .forEach(node -> ask(node, name, true));
       host.clock().after(START_ROUND_MILLIS, () -> inquire(name, reports, then));
     }
@@ -253,20 +254,22 @@ public final class Witnesses {
     if (ofTallies.stream().anyMatch(one -> one.sure() && one.lastRevision() <= fleet.version())) {
       return true;
     }
-    long heard =
-        sites.stream().filter(site -> includeAMember(reports.keySet(), site)).count();
+    long heard = sites.stream().filter(site -> includeAMember(reports.keySet(), site)).count();
     return 2 * heard > sites.size()
         && coverNewerRosters(sites, reports)
         && reports.values().stream().allMatch(one -> one.lastRevision() <= fleet.version());
   }
 
-  /** Any two nodes of the site may have been its pair when a fence was saved, and one that was left out may not know. */
-private static boolean includeAMember(Set<String> heard, Site site) {
-return site.nodes().stream().filter(node -> !heard.contains(node)).count() < 2;
-}
+  /**
+   * Any two nodes of the site may have been its pair when a fence was saved, and one that was left
+   * out may not know.
+   */
+  private static boolean includeAMember(Set<String> heard, Site site) {
+    return site.nodes().stream().filter(node -> !heard.contains(node)).count() < 2;
+  }
 
-/**
- * A fence is saved by half of the sites of its own time, and depots may have joined or left
+  /**
+   * A fence is saved by half of the sites of its own time, and depots may have joined or left
    * since.
    */
   private boolean coverNewerRosters(List<Site> sites, Map<String, RevisionReport> reports) {
@@ -274,7 +277,9 @@ return site.nodes().stream().filter(node -> !heard.contains(node)).count() < 2;
         sites.stream()
             .map(
                 site ->
-                    site.nodes().stream().flatMap(node -> Stream.ofNullable(reports.get(node))).toList())
+                    site.nodes().stream()
+                        .flatMap(node -> Stream.ofNullable(reports.get(node)))
+                        .toList())
             .filter(
                 said ->
                     !said.isEmpty()
