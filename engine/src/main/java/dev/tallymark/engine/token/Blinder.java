@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Invariant;
@@ -19,9 +20,17 @@ import org.jspecify.annotations.Nullable;
  * routed only afterwards, so that its shard tells nothing of the value. One thread may use it.
  */
 public final class Blinder {
+  /**
+   * Four times what a fact may hold. It does not follow the heap, since the smallest depot may be
+   * asked to disclose what the largest has made, and copies it several times.
+   */
+  private static final int MAX_VALUE_BYTES = 256 << 10;
+
+  private static final byte[] NOTHING = {};
+
   private final Optional<TokenCipher> shared;
   private final Values.Reader reader = new Values.Reader();
-  private final Out out = new Out();
+  private Out out = new Out();
 
   /** The latest value and its token. One fact often gives tuples for several programs in a row. */
   private byte[] value = new byte[Token.SHORT_BYTES];
@@ -51,15 +60,19 @@ public final class Blinder {
         .toArray(int[][]::new);
   }
 
-  /** The columns are in ascending order. */
+  /** The columns are in ascending order. Throws {@link Runaway} if a value is too long. */
   public Tuple blind(Tuple tuple, int[] columns) {
     return columns.length == 0
         ? tuple
-        : new Tuple(blind(tuple.values(), columns), tuple.stamp(), tuple.need());
+        : new Tuple(blind(tuple.values(), columns, MAX_VALUE_BYTES), tuple.stamp(), tuple.need());
   }
 
-  /** The same for values alone. */
+  /** The same for the values of a stored fact, which are never too long. */
   public byte[] blind(byte[] values, int[] columns) {
+    return blind(values, columns, Integer.MAX_VALUE);
+  }
+
+  private byte[] blind(byte[] values, int[] columns, int longest) {
     out.clear();
     reader.open(values);
     int copied = 0;
@@ -68,13 +81,25 @@ public final class Blinder {
       boolean isSymbol = reader.next();
       if (column == columns[next]) {
         Invariant.check(isSymbol, "only a symbol has a token");
+        if (reader.length() > longest) {
+          reader.open(NOTHING);
+          throw new Runaway(
+              "a symbol of more than %d KiB that is computed from a blinded value cannot be sent"
+                  .formatted(longest >> 10));
+        }
         out.raw(values, copied, start - copied);
         writeToken(values, reader.start(), reader.length(), out);
         copied = reader.position();
         next++;
       }
     }
-    return out.raw(values, copied, values.length - copied).toBytes();
+    byte[] blinded = out.raw(values, copied, values.length - copied).toBytes();
+    if (blinded.length > MAX_VALUE_BYTES) {
+      // No quota counts what is kept here.
+      out = new Out();
+      reader.open(NOTHING);
+    }
+    return blinded;
   }
 
   /** Writes the token of the text that lies here, in the form of {@link Values}. */

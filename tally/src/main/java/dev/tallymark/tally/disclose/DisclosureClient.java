@@ -35,11 +35,23 @@ final class DisclosureClient {
   /** Each further try probes four times as many depots, up to this power of four. */
   private static final int WIDEST_SURVEY = 5;
 
+  /** More than a usual batch has. The tokens of one long row are asked for a piece at a time. */
+  private static final long PIECE_BYTES = 2 * DisclosureQueue.BATCH_BYTES;
+
+  /** What one caller has asked for. Its id is that of its first request. */
+  private record Job(
+      long id,
+      Deployment program,
+      String author,
+      List<byte[]> rows,
+      List<Token> tokens,
+      Map<Token, byte[]> values,
+      Consumer<DisclosureResult> done) {}
+
   private static final class Open {
     final DisclosureRequests.Request request;
-    final List<byte[]> rows;
+    final Job job;
     final int place;
-    final Consumer<DisclosureResult> done;
     final Set<String> everAsked = new HashSet<>();
     final Set<String> avoided = new HashSet<>();
     final Set<String> deferred = new HashSet<>();
@@ -48,15 +60,10 @@ final class DisclosureClient {
     long askedAt;
     int tries;
 
-    Open(
-        DisclosureRequests.Request request,
-        List<byte[]> rows,
-        int place,
-        Consumer<DisclosureResult> done) {
+    Open(DisclosureRequests.Request request, Job job, int place) {
       this.request = request;
-      this.rows = rows;
+      this.job = job;
       this.place = place;
-      this.done = done;
     }
   }
 
@@ -65,6 +72,7 @@ final class DisclosureClient {
   private final DepotRing ring;
   private final Alarm retry;
   private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Map<Long, Open> byJob = new HashMap<>();
 
   /** By node. Requests that are made together leave in one message. */
   private final Map<String, List<DisclosureRequests.Request>> unsent = new LinkedHashMap<>();
@@ -88,26 +96,45 @@ final class DisclosureClient {
   /** Returns the request's id. Nothing is sent before {@link #flush}. */
   long disclose(
       Deployment program, String author, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    var job =
+        new Job(nextId(), program, author, rows, TokenRows.tokensOf(rows), new HashMap<>(), done);
+    askForNextPiece(job, job.id);
+    return job.id;
+  }
+
+  private long nextId() {
     // The first id is random, so that no reply to an earlier life of this node is taken.
     long id = lastId.orElseGet(() -> host.random().nextLong()) + 1;
     lastId = OptionalLong.of(id);
+    return id;
+  }
+
+  private void askForNextPiece(Job job, long id) {
+    int end = job.values.size();
+    for (long bytes = 0; end < job.tokens.size() && bytes < PIECE_BYTES; end++) {
+      bytes += job.tokens.get(end).bytes().length;
+    }
+    List<Token> piece = job.tokens.subList(job.values.size(), end);
+    Deployment program = job.program;
     var request =
         new DisclosureRequests.Request(
-            id, program.name(), program.origin(), program.id(), author, TokenRows.tokensOf(rows));
-    int place = author.hashCode() + DepotRing.DEPOTS_ASKED * program.priority().ordinal();
-    var one = new Open(request, rows, place, done);
+            id, program.name(), program.origin(), program.id(), job.author, piece);
+    int place = job.author.hashCode() + DepotRing.DEPOTS_ASKED * program.priority().ordinal();
+    var one = new Open(request, job, place);
     open.put(id, one);
+    byJob.put(job.id, one);
     ask(one);
-    return id;
   }
 
   /** The nodes that have been asked in vain, if the request is overdue. */
   Set<String> overdueAt(long id) {
-    return open.get(id) instanceof Open one && one.tries > 1 ? one.everAsked : Set.of();
+    return byJob.get(id) instanceof Open one && one.tries > 1 ? one.everAsked : Set.of();
   }
 
   void cancel(long id) {
-    open.remove(id);
+    if (byJob.remove(id) instanceof Open one) {
+      open.remove(one.request.id());
+    }
   }
 
   void flush() {
@@ -142,6 +169,7 @@ final class DisclosureClient {
   void stop() {
     retry.stop();
     open.clear();
+    byJob.clear();
   }
 
   private void fill(Open one, List<byte[]> values) {
@@ -153,22 +181,28 @@ final class DisclosureClient {
       // After a retry this is a lower bound, which is still news if the link has become slow.
       roundTripMillis = (3 * roundTripMillis + host.clock().steadyMillis() - one.askedAt) / 4;
     }
-    var byToken = new HashMap<Token, byte[]>();
+    Job job = one.job;
     for (int i = 0; i < tokens.size(); i++) {
-      byToken.put(tokens.get(i), values.get(i));
+      job.values.put(tokens.get(i), values.get(i));
+    }
+    if (job.values.size() < job.tokens.size()) {
+      cancel(job.id);
+      askForNextPiece(job, nextId());
+      flush();
+      return;
     }
     end(
         one,
         new DisclosureResult.Disclosed(
-            one.rows.stream().map(row -> TokenRows.replace(row, byToken)).toList()));
+            job.rows.stream().map(row -> TokenRows.replace(row, job.values)).toList()));
   }
 
   private void end(Open one, DisclosureResult result) {
-    open.remove(one.request.id());
+    cancel(one.job.id);
     if (open.isEmpty()) {
       retry.cancel();
     }
-    one.done.accept(result);
+    one.job.done.accept(result);
   }
 
   private void ask(Open one) {
