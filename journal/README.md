@@ -252,6 +252,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
+- [X2, X4: long symbols and unread audits ended a small depot](x2-long-symbols-ended-a-small-depot.md)
+- [Variants that were tried from outside](variants-tried-from-outside.md)
 - [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
 - [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)
 - [X1: an empty program froze the catalog](x1-an-empty-program-froze-the-catalog.md)

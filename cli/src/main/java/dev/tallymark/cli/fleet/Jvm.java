@@ -38,7 +38,6 @@ public final class Jvm {
           "-XX:+UseSerialGC",
           "-Xms10m",
           "-XX:NewSize=4m",
-          "-XX:MaxNewSize=32m",
           "-XX:TieredStopAtLevel=1",
           // What runs once a second would otherwise be interpreted for minutes, and be compiled
           // piece by piece during closes, at every depot at once.
@@ -91,7 +90,20 @@ public final class Jvm {
     Stream<String> later =
         SELDOM_RUN.stream()
             .map("-XX:CompileCommand=CompileThresholdScaling,%s/*.*,100.0"::formatted);
-    return withHugePages(join(Stream.concat(SMALL.stream(), later).toList(), heap));
+    var own = new ArrayList<>(SMALL);
+    own.add("-XX:MaxNewSize=" + youngMib(heap) + "m");
+    later.forEach(own::add);
+    return withHugePages(join(own, heap));
+  }
+
+  /**
+   * What lives on cannot use the young generation's part of the heap, but a node's limits are
+   * shares of the whole. So that part must be small.
+   */
+  private static long youngMib(String heap) {
+    double size = Double.parseDouble(heap.substring(0, heap.length() - 1));
+    double mib = heap.endsWith("g") || heap.endsWith("G") ? size * 1024 : size;
+    return Math.clamp((long) (mib / 8), 4, 32);
   }
 
   /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */

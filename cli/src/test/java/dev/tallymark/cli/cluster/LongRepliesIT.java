@@ -253,6 +253,41 @@ class LongRepliesIT {
         .isEqualTo(25);
   }
 
+  /** The sockets take the first page, which must be let go while the next waits for its turn. */
+  @Test
+  void manyAuditsThatAreBetweenTwoLargeEntriesEndNoDepot() throws Exception {
+    Node owner = cluster.node("d000-a");
+    String fact = "{\"parcel\": \"%s\", \"depot\": \"d000\", \"at\": %d, \"action\": \"\"}\n";
+    for (int entry = 0; entry < 8; entry++) {
+      String body =
+          IntStream.range(25 * entry, 25 * entry + 25)
+              .mapToObj(at -> fact.formatted("C".repeat(60_000), 1_000_000 + at))
+              .collect(joining());
+      owner.insist("POST", "/v1/facts/customs", body).is(200);
+    }
+    URI url = URI.create(owner.url());
+    String call = "GET /v1/facts/customs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n";
+    var idle = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 150; i++) {
+        idle.add(new Socket(url.getHost(), url.getPort()));
+      }
+      for (Socket socket : idle) {
+        socket.getOutputStream().write(call.formatted(owner.token()).getBytes(UTF_8));
+      }
+      for (Socket socket : idle) {
+        socket.setSoTimeout(120_000);
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+      }
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
+    assertThat(owner.insist("GET", "/v1/facts/customs", "").is(200).text().lines().count())
+        .isEqualTo(200);
+  }
+
   @Test
   void bodiesThatTakeManyTimesTheirLengthEndNoNode() throws Exception {
     Node depot = cluster.node("d000-b");
@@ -292,7 +327,7 @@ class LongRepliesIT {
     Shell.eventually(
         "its suspension", () -> tally.get("/v1/programs/maker").json().has("suspended"));
     assertThat(tally.get("/v1/programs/maker").json().get("suspended").asString())
-        .contains("made a symbol of more than 2 MiB");
+        .contains("made a symbol of more than 1 MiB");
   }
 
   private static void deploy(String name, String source, int answers) throws Exception {

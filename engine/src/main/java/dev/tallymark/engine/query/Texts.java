@@ -16,7 +16,7 @@ final class Texts {
 
   /** Every lane and worker may be making one, with several copies that no quota has seen yet. */
   private static final int LONGEST_MIB =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 48 >> 20, 2, 16);
+      Math.clamp(Runtime.getRuntime().maxMemory() / 48 >> 20, 1, 16);
 
   private static final int LONGEST = LONGEST_MIB << 20;
 
@@ -58,8 +58,10 @@ final class Texts {
   /** Changes each character by itself, so that no locale and no neighbour has a say. */
   long mapCharacters(long symbol, IntUnaryOperator change) {
     machine.charge(1L + symbols.length(symbol));
-    int[] characters = symbols.text(symbol).codePoints().map(change).toArray();
-    return of(new String(characters, 0, characters.length));
+    String text = symbols.text(symbol);
+    var changed = new StringBuilder(text.length());
+    text.codePoints().map(change).forEach(changed::appendCodePoint);
+    return of(changed.toString());
   }
 
   long trim(long symbol) {

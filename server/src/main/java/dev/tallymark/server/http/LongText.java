@@ -4,6 +4,7 @@ import java.io.Writer;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -57,14 +58,19 @@ final class LongText extends Writer {
   }
 
   private void start(Consumer<JsonText> json, Consumer<String> last) {
+    // A virtual thread keeps its task after it has ended, and the exchange keeps the thread. So
+    // the task must let go of what the text was made from, which is no longer counted then.
+    var once = new AtomicReference<Consumer<JsonText>>(json);
     Thread thread =
         Thread.ofVirtual()
             .name("replying")
             .start(
                 () -> {
                   try {
-                    make(json);
+                    make(once.getAndSet(_ -> {}));
                     String rest = piece.toString();
+                    piece.setLength(0);
+                    piece.trimToSize();
                     exchange.later(() -> last.accept(rest));
                   } catch (RuntimeException | Error failure) {
                     // This is void if the failure was that the exchange has ended.
