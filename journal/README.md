@@ -282,6 +282,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N5: the answers of one close filled both twins](n5-one-close-filled-the-heap-with-answers.md): held answers lie in pages, and count against the quota.
 - [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
 - [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.
+- [N19: rules and emptied tables ended depots](n19-rules-and-empty-tables-ended-depots.md): small arrays, compiled rules, guards and restored state.
 - [X5: answers and the audit log filled disks](x5-answers-filled-every-disk.md): nothing looked at the free space.
 - [X6: protected values were read by guessing](x6-protected-values-were-read-by-guessing.md): guesses were bounded for one program only, and a cap saw only whole values.
 - [X7: `why` used up the critical program's cap](x7-why-used-up-a-programs-cap.md): a question was charged to the program that it was about.
@@ -301,6 +302,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
+- [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
 - [M3: the suspicions about recovery and load](m3-recovery-and-load.md)

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Program implements Berth {
   private static final long UNKNOWN = -1;
 
+  /** Guards up to this size are no more than the program's place in the catalog. */
+  private static final long SMALL_GUARD_BYTES = 1 << 10;
+
   /** One of its sends, and the engine that it needs if the extract is too heavy to share. */
   static final class Read {
     final int send;
@@ -90,6 +93,19 @@ final class Program implements Berth {
     return stateful;
   }
 
+  /** Counts its guards against its room, which may stop it or another. Returns their size. */
+  long weighGuards() {
+    long bytes = stateful == null ? 0 : stateful.guard().bytes();
+    for (Read read : reads) {
+      bytes += read.extract.guard().bytes();
+    }
+    if (bytes > SMALL_GUARD_BYTES) {
+      leash().keepsRules(bytes);
+      weigh();
+    }
+    return bytes;
+  }
+
   /** Whether it derives nothing from the entries before the first that reaches its since. */
   boolean startsAtSince() {
     return stateful == null || stateful.needsAFact();
@@ -121,6 +137,7 @@ final class Program implements Berth {
 
   StatelessPart alone(Read read) {
     if (read.alone == null) {
+      parts.dropLoneEnginesOfStopped();
       read.alone = new StatelessPart(works, read.extract.form(), read.send, this);
     }
     return read.alone;
@@ -147,6 +164,12 @@ final class Program implements Berth {
       count += read.alone == null ? 0 : read.alone.undefinedResults();
     }
     return count;
+  }
+
+  /** Only once it is stopped. */
+  void dropLoneEngines() {
+    lone().forEach(StatelessPart::drop);
+    leash().letGoOfPages();
   }
 
   /** Gives up its engines, and its part in the extracts. */

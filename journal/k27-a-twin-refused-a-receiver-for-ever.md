@@ -1,0 +1,12 @@
+# K27: A twin refused a receiver for ever
+
+**How it showed.** Facts had expired. One twin of a shard was down while the other trimmed its outbox, and then both twins of the shard that they feed went back to old disks.
+Answers went on, but those two nodes never became whole, and the outbox was never trimmed again.
+
+**Cause.** The twin that had been down gave them all that they lacked. So they had no reason to give anything up, and no copy of their own shard could make the other twin serve them.
+
+**Fix.** A twin that has refused some receiver for a minute copies the other twin, if that is good and refuses nobody. `TwinRepair` does it, so the twin keeps its own state until the copy is whole.
+
+**Test.** `OldReceiversTest`.
+
+**Cost.** An offer of a copy has one more flag. If each twin refuses a different receiver, neither copies, since either choice would leave one receiver with no sender.
