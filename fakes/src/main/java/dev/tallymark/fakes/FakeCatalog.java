@@ -31,6 +31,7 @@ public final class FakeCatalog {
   private final List<Fleet> versions = new ArrayList<>();
   private final Map<String, View> views = new TreeMap<>();
   private final Set<String> cutOff = new HashSet<>();
+  private List<String> olderNodes = List.of();
   private boolean down;
   private long maxLagMillis = 2;
 
@@ -92,6 +93,11 @@ public final class FakeCatalog {
     views.values().forEach(View::hearLater);
   }
 
+  /** What every node is told of the builds. It holds no change back. */
+  public void setOlderNodes(List<String> nodes) {
+    olderNodes = nodes;
+  }
+
   /** Each request, reply and piece of news takes up to this long. */
   public void setMaxLagMillis(long millis) {
     maxLagMillis = millis;
@@ -116,6 +122,11 @@ public final class FakeCatalog {
     @Override
     public Fleet current() {
       return current;
+    }
+
+    @Override
+    public List<String> olderNodes() {
+      return olderNodes;
     }
 
     @Override

@@ -32,20 +32,20 @@ import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.copy.FencedState;
 import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +91,8 @@ public final class Twin {
   /** How soon a program that waits for its receivers looks again. */
   private static final long CROWDED_MILLIS = 5;
 
+  private static final long HELD_DISCLOSURE_MILLIS = 50;
+
   private final Host host;
   private final int shard;
   private final Genesis genesis;
@@ -103,6 +105,7 @@ public final class Twin {
   private final Outboxes outboxes;
   private final Notary notary;
   private final DisclosureQueue undisclosed;
+  private final Supplier<DisclosureLimits> disclosureLimits;
   private final Checkpoints checkpoints;
   private final TwinStore store;
   private final LongPredicate isSuspendedEverywhere;
@@ -124,9 +127,6 @@ public final class Twin {
 
   private Fleet fleet;
 
-  /** Where the tenure of each run of an earlier version ends, by the newest catalog. */
-  private Map<Long, Long> endings = Map.of();
-
   private ProgramSet programs = ProgramSet.NONE;
 
   private boolean sealsMoved = true;
@@ -147,7 +147,8 @@ public final class Twin {
       Function<Deployment, Planned> plans,
       Kennel kennel,
       TwinStore store,
-      LongPredicate isSuspendedEverywhere) {
+      LongPredicate isSuspendedEverywhere,
+      Supplier<DisclosureLimits> disclosureLimits) {
     this.host = host;
     this.isSuspendedEverywhere = isSuspendedEverywhere;
     this.store = store;
@@ -186,6 +187,7 @@ public final class Twin {
             closesByClock,
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
+    this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
     diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);
     budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
@@ -241,7 +243,6 @@ public final class Twin {
   /** Takes the fleet as the twin's lane sees it. */
   public void follow(Fleet newer) {
     fleet = newer;
-    endings = endingsIn(fleet);
     evaluations.follow(fleet);
     if (evaluations.all().isEmpty() && !fleet.programs().isEmpty()) {
       // No seal comes to such a twin, but the depots wait for a checkpoint of this version.
@@ -448,7 +449,9 @@ public final class Twin {
       evaluations.noteChange();
       turn.within(0);
     }
-    undisclosed.flush();
+    if (undisclosed.flush(disclosureLimits.get())) {
+      turn.within(HELD_DISCLOSURE_MILLIS);
+    }
     if (evaluations.all().size() != programs.size() || frontier.mustReorderRows()) {
       checkpoints.touch();
       reorder();
@@ -487,25 +490,9 @@ public final class Twin {
     if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, item);
     } else if (!isBeforeStart(planned, item.tuple())
-        && planned.program().tenure().includes(item.tuple().stamp())
-        && !wouldBeDisclosedInVain(item)) {
+        && planned.program().tenure().includes(item.tuple().stamp())) {
       notary.add(item);
     }
-  }
-
-  /** A replacement cuts a tenure short while its run goes on, and no node keeps the rest. */
-  private boolean wouldBeDisclosedInVain(Item.Derived answer) {
-    return endings.get(answer.program()) instanceof Long until
-        && answer.tuple().stamp() > until
-        && DisclosureQueue.hasTokens(answer);
-  }
-
-  private static Map<Long, Long> endingsIn(Fleet fleet) {
-    var endings = new HashMap<Long, Long>();
-    fleet.programs().values().stream()
-        .filter(run -> run.tenure().until() != Time.FOR_EVER)
-        .forEach(run -> endings.put(run.id(), run.tenure().until()));
-    return endings;
   }
 
   /**
@@ -708,6 +695,12 @@ public final class Twin {
     @Override
     public void capped(long program, String reason) {
       suspend(program, reason);
+    }
+
+    @Override
+    public void dropped() {
+      evaluations.noteChange();
+      turn.within(0);
     }
   }
 
