@@ -48,7 +48,9 @@ class LongBlindedValuesTest {
     String source =
         ".decl o(%s)\n.output o\no(%s) :- scan{parcel: p}."
             .formatted(
-                IntStream.range(0, columns).mapToObj("c%d: symbol"::formatted).collect(joining(",")),
+                IntStream.range(0, columns)
+                    .mapToObj("c%d: symbol"::formatted)
+                    .collect(joining(",")),
                 IntStream.range(0, columns)
                     .mapToObj(i -> "cat(p, \"%d\", %s)".formatted(i, padding))
                     .collect(joining(",")));

@@ -30,7 +30,8 @@ public final class DisclosureThread {
   private static final long KEY_REPORT_MILLIS = 2_000;
 
   /** Messages beyond this are dropped, and their senders repeat them. */
-  private static final long MAX_QUEUED_BYTES = Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 48);
+  private static final long MAX_QUEUED_BYTES =
+      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 48);
 
   private static final Logger LOG = LoggerFactory.getLogger(DisclosureThread.class);
 

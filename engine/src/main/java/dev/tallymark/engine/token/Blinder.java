@@ -3,9 +3,9 @@ package dev.tallymark.engine.token;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.Runaway;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Invariant;
