@@ -45,7 +45,8 @@ class DrillsTest {
             "confirmed changes lost",
             "sites on old machines",
             "tally nodes silent while depots closed",
-            "names used again")
+            "names used again",
+            "answers handed over")
         .allSatisfy(count -> assertThat(count).isPositive());
   }
 }
