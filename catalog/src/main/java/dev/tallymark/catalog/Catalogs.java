@@ -109,6 +109,8 @@ public final class Catalogs {
                 offers.send(from, pull);
               } else if (message instanceof Message.Pull pull && pull.takesPages()) {
                 builds.noteCurrent(from);
+              } else if (fetch.isUnderWay()) {
+                offers.withdrawAll(); // they are out of date, and their room is needed
               }
               follower.receiveFromTally(from, message);
               loan.receive(from, message);
