@@ -459,6 +459,8 @@ class Judge:
         """Whether the look-back of a refused deploy or replacement is surely above `expired_through`."""
         if "source" not in call or "expired_through" not in call["reply"]:
             return False
+        if call["reply"]["expired_through"] < self.history.setting["begin"] and self.history.wall:
+            return True  # no depot has ever had a fact so old
         name, k, _ = model.identify(call["source"])
         query, windows = call.get("query", call), model.SHAPES[name].look_back
         reads_from = query.get("since") or -inf

@@ -1,0 +1,13 @@
+package dev.tallymark.cli.cluster;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The scenarios of {@code checks/run.py} that place their facts by hand and measure no time. */
+class IndependentCheckIT {
+  @ParameterizedTest
+  @ValueSource(strings = {"interface", "splits"})
+  void everyPromiseIsKept(String scenario) throws Exception {
+    Shell.succeed(Shell.run("python3", Shell.HOME.resolve("checks/run.py"), scenario));
+  }
+}
