@@ -4,7 +4,7 @@
 
 | cause | fix |
 | --- | --- |
-| A negation or an aggregate tested a blinded value of its rule. The depots did that, until a guard or a copy joined more to the rule and moved it to the shards | `HoistValueTests` takes the test out, as a count of 0 or 1 that the depots work out |
+| A negation or an aggregate tested a blinded value of its rule. The depots did that, until a guard or a copy joined more to the rule and moved it to the shards | `HoistValueTests` takes the test out, as a count of 0 or 1 that the depots work out. A lookup whose results are used is joined to the fact instead |
 | A guard put a blinded atom beside the table that lists its values, so the variable became a token, and then met an open column | `MatchListedValues` lists it there too |
 | Old rules had a region in a column, and waited for its depots, where the new ones have a parcel. The life of the output's table then named depots by a token | Such a table waits for every depot before it forgets a row |
 | An output had parcels from one rule and `to_string(n)` from another, and `RuleSorts` did not know the latter for open values | It does now |
@@ -14,4 +14,6 @@ The first three are tried last, and only for rules that were made from a program
 
 **Tests.** `BlindedStartTest`, `LongHandoverTest`, `BlindedHandoverTest` and `MixedColumnQuestionsTest`. `SplitByTimeTest` holds the new plans against the oracle.
 
-**Cost.** Such a run is planned twice more before it is accepted or refused.
+**Cost.** Such a run is planned twice more before it is accepted or refused. A point whose lookup is joined to a fact also waits for that fact's own depot to close its time.
+
+**What is left.** A lookup whose results are used is still refused if no atom of a stream in its rule has the blinded value. And a few random programs with many quotients in their windows, 3 of 885 chains, are too complex to plan beside their predecessors, as in seed 20022492 with `-Dtallymark.replacing=50`. Neither has a scripted test yet.

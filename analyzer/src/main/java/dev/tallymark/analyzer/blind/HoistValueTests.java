@@ -1,4 +1,5 @@
 package dev.tallymark.analyzer.blind;
+import dev.tallymark.language.core.Column;
 
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
@@ -24,13 +25,15 @@ import java.util.stream.Stream;
 /**
  * Takes out of a point the tests of a blinded value that comes from outside it. {@code !{
  * watched(p), move{at: u} }} becomes {@code k = count : { watched(p) }, !{ k > 0, move{at: u} }},
- * where the count is 0 or 1. {@link PushValueTests} can then have the depots work that out.
+ * where the count is 0 or 1. {@link PushValueTests} can then have the depots work that out. A lookup whose
+ * results the point uses is instead joined, in a rule of its own, to the fact that has the value.
  */
 final class HoistValueTests {
   private final Namespace names;
   private final Feeds feeds;
   private final BlindedColumns blinded;
   private final Set<Variable> outcomes = new HashSet<>();
+  private final List<Rule> lookups = new ArrayList<>();
 
   private HoistValueTests(Program program, Namespace names) {
     this.names = names;
@@ -40,14 +43,14 @@ final class HoistValueTests {
 
   static List<Rule> apply(List<Rule> rules, Namespace names) {
     var pass = new HoistValueTests(names.program(rules), names);
-    return rules.stream()
+    List<Rule> rewritten = rules.stream()
         .map(
             rule ->
                 new Rule(
                     rule.head(),
                     pass.rewrite(rule.body(), pass.blinded.variables(rule.body())),
-                    rule.span()))
-        .toList();
+                    rule.span())).toList();
+    return Stream.concat(rewritten.stream(), pass.lookups.stream()).toList();
   }
 
   private List<Literal> rewrite(List<Literal> body, Set<Variable> secrets) {
@@ -55,7 +58,7 @@ final class HoistValueTests {
     for (Literal literal : body) {
       if (literal instanceof Point point && !feeds.fixed(point)) {
         Point inner = Points.with(point, rewrite(point.body(), blinded.variables(point, secrets)));
-        rewritten.addAll(hoisted(inner, secrets));
+        rewritten.addAll(hoisted(inner, secrets, body));
       } else {
         rewritten.add(literal);
       }
@@ -64,7 +67,7 @@ final class HoistValueTests {
   }
 
   /** The outcomes of the tests, and then the point that reads them. */
-  private List<Literal> hoisted(Point point, Set<Variable> secrets) {
+  private List<Literal> hoisted(Point point, Set<Variable> secrets, List<Literal> enclosing) {
     var tested = new HashSet<>(point.outer());
     tested.retainAll(secrets);
     var around = new ArrayList<Literal>();
@@ -109,10 +112,38 @@ final class HoistValueTests {
                 new Term.Numeric(0, Type.NUMBER),
                 literal.span()));
         outer.add(outcome);
+      } else if (literal instanceof Literal.Atom lookup
+          && factFor(lookup, tested, enclosing).orElse(null) instanceof Literal.Atom fact) {
+        Literal.Atom found = joined(fact, lookup);
+        body.set(body.indexOf(lookup), found);
+        Variables.of(found).stream()
+            .filter(variable -> fact.arguments().contains(variable) && !outer.contains(variable))
+            .forEach(outer::add);
       }
     }
     around.add(with(point, List.copyOf(outer), List.copyOf(body)));
     return around;
+  }
+
+  private Optional<Literal.Atom> factFor(Literal.Atom lookup, Set<Variable> tested, List<Literal> enclosing) {
+    Set<Variable> values = Variables.of(lookup);
+    values.retainAll(tested);
+    return enclosing.stream()
+        .flatMap(one -> one instanceof Literal.Atom atom ? Stream.of(atom) : Stream.empty())
+        .filter(atom -> names.isStream(atom.relation()) && blinded.in(atom).containsAll(values))
+        .findFirst();
+  }
+
+  /** It keeps the fact's depot and clock, so that the point waits only for that fact's own close. */
+  private Literal.Atom joined(Literal.Atom fact, Literal.Atom lookup) {
+    Set<Variable> row = Variables.of(lookup);
+    for (Column.Role role : List.of(Column.Role.OWNER, Column.Role.CLOCK)) {
+      row.addAll(Variables.of(fact.arguments().get(names.relation(fact.relation()).indexOf(role))));
+    }
+    List<Literal> body = List.of(fact, lookup);
+    Literal.Atom head = names.declare(lookup.relation() + "/found", row, body, lookup.span());
+    lookups.add(new Rule(head, body, lookup.span()));
+    return head;
   }
 
   /** Two variables can be compared as tokens. */

@@ -64,6 +64,13 @@ public final class EarlierPlanners {
                 .isPresent());
   }
 
+  /** Whether the stored plan has each table and each wait of this build's plan for the same run. */
+  public static boolean waitsAsLong(Plan stored, Plan own) {
+    List<String> names = tablesOf(stored).map(table -> table.relation().name()).toList();
+    return tablesOf(own).allMatch(table -> names.contains(table.relation().name()))
+        && !lacksAWaitOf(own, stored);
+  }
+
   private static boolean hasGuards(Plan plan, StartPoint startPoint) {
     return stepsOf(plan)
         .flatMap(step -> Steps.asRule(step).body().stream())

@@ -103,13 +103,13 @@ final class PlanLoader {
    * Whether the stored plan may give false answers, or omit some that became final after its start.
    */
   boolean isUnsafe() {
-    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null)
-            instanceof Plan stored
-        && holds(
-            written ->
-                Result.of(
-                    EarlierPlanners.mayBeUnsafe(written, stored, layout, program.startPoint()),
-                    List.of()));
+    StartPoint startPoint = program.startPoint();
+    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null) instanceof Plan stored
+        && holds(written -> Result.of(EarlierPlanners.mayBeUnsafe(written, stored, layout, startPoint), List.of()))
+        && compile(startPoint).value()
+            .flatMap(own -> own.plan().decode(genesis.schema()))
+            .filter(own -> EarlierPlanners.waitsAsLong(stored, own))
+            .isEmpty();
   }
 
   private boolean mayHaveErred(StartPoint startPoint) {
