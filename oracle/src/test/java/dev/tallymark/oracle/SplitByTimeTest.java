@@ -111,7 +111,7 @@ class SplitByTimeTest {
         List.of(
             "pack{at: t, item: i, container: p}, count : { quota(i, _), move{at: u}, t < u, u < t + 5 } >= 1",
             "pack{at: t, container: p}, count : { quota(p, n), move{at: u}, t < u, u < t + 5 } >= 2",
-"scan{parcel: p, at: t}, count : { move{at: u}, t < u, u < t + 5, p != \"a\" } >= 2",
+            "scan{parcel: p, at: t}, count : { move{at: u}, t < u, u < t + 5, p != \"a\" } >= 2",
             "quota(p, _), count : { move{parcel: p, at: t}, !{ named(p, u), u < t } } >= 1")) {
       String program =
           """

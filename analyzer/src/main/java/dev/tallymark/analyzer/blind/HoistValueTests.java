@@ -1,11 +1,11 @@
 package dev.tallymark.analyzer.blind;
-import dev.tallymark.language.core.Column;
 
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Point;
@@ -25,8 +25,9 @@ import java.util.stream.Stream;
 /**
  * Takes out of a point the tests of a blinded value that comes from outside it. {@code !{
  * watched(p), move{at: u} }} becomes {@code k = count : { watched(p) }, !{ k > 0, move{at: u} }},
- * where the count is 0 or 1. {@link PushValueTests} can then have the depots work that out. A lookup whose
- * results the point uses is instead joined, in a rule of its own, to the fact that has the value.
+ * where the count is 0 or 1. {@link PushValueTests} can then have the depots work that out. A
+ * lookup whose results the point uses is instead joined, in a rule of its own, to the fact that has
+ * the value.
  */
 final class HoistValueTests {
   private final Namespace names;
@@ -43,13 +44,15 @@ final class HoistValueTests {
 
   static List<Rule> apply(List<Rule> rules, Namespace names) {
     var pass = new HoistValueTests(names.program(rules), names);
-    List<Rule> rewritten = rules.stream()
-        .map(
-            rule ->
-                new Rule(
-                    rule.head(),
-                    pass.rewrite(rule.body(), pass.blinded.variables(rule.body())),
-                    rule.span())).toList();
+    List<Rule> rewritten =
+        rules.stream()
+            .map(
+                rule ->
+                    new Rule(
+                        rule.head(),
+                        pass.rewrite(rule.body(), pass.blinded.variables(rule.body())),
+                        rule.span()))
+            .toList();
     return Stream.concat(rewritten.stream(), pass.lookups.stream()).toList();
   }
 
@@ -125,7 +128,8 @@ final class HoistValueTests {
     return around;
   }
 
-  private Optional<Literal.Atom> factFor(Literal.Atom lookup, Set<Variable> tested, List<Literal> enclosing) {
+  private Optional<Literal.Atom> factFor(
+      Literal.Atom lookup, Set<Variable> tested, List<Literal> enclosing) {
     Set<Variable> values = Variables.of(lookup);
     values.retainAll(tested);
     return enclosing.stream()
@@ -134,7 +138,9 @@ final class HoistValueTests {
         .findFirst();
   }
 
-  /** It keeps the fact's depot and clock, so that the point waits only for that fact's own close. */
+  /**
+   * It keeps the fact's depot and clock, so that the point waits only for that fact's own close.
+   */
   private Literal.Atom joined(Literal.Atom fact, Literal.Atom lookup) {
     Set<Variable> row = Variables.of(lookup);
     for (Column.Role role : List.of(Column.Role.OWNER, Column.Role.CLOCK)) {

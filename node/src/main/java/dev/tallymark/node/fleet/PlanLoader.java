@@ -104,9 +104,14 @@ final class PlanLoader {
    */
   boolean isUnsafe() {
     StartPoint startPoint = program.startPoint();
-    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null) instanceof Plan stored
-        && holds(written -> Result.of(EarlierPlanners.mayBeUnsafe(written, stored, layout, startPoint), List.of()))
-        && compile(startPoint).value()
+    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null)
+            instanceof Plan stored
+        && holds(
+            written ->
+                Result.of(
+                    EarlierPlanners.mayBeUnsafe(written, stored, layout, startPoint), List.of()))
+        && compile(startPoint)
+            .value()
             .flatMap(own -> own.plan().decode(genesis.schema()))
             .filter(own -> EarlierPlanners.waitsAsLong(stored, own))
             .isEmpty();
