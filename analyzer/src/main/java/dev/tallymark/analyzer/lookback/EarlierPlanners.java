@@ -1,4 +1,5 @@
 package dev.tallymark.analyzer.lookback;
+import java.util.function.Predicate;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
@@ -37,7 +38,7 @@ public final class EarlierPlanners {
    */
   public static boolean mayHaveErred(Program written, Analysis analysis, StartPoint startPoint) {
     boolean isCut = startPoint.start() != Time.NEVER || startPoint.scope().until() != Time.FOR_EVER;
-    return written.rules().stream().anyMatch(EarlierPlanners::hasUnusualTimes)
+    return written.rules().stream().anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::mayHaveNoValue))
         || (isCut && !ExactStamps.holdFor(analysis));
   }
 
@@ -56,7 +57,7 @@ public final class EarlierPlanners {
       return false;
     }
     return (scope.until() != Time.FOR_EVER && mayEndWrongly(analysis))
-        || (written.rules().stream().anyMatch(EarlierPlanners::hasUnusualTimes)
+        || (written.rules().stream().anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::isPartialNumber))
             && Analyzer.analyzeGuarded(RestrictedProgram.of(analysis, startPoint).program())
                 .then(restricted -> Planner.plan(restricted, layout))
                 .value()
@@ -148,7 +149,7 @@ public final class EarlierPlanners {
         + times.stream().map(Printer::print).sorted().toList();
   }
 
-  private static boolean hasUnusualTimes(Rule rule) {
+  private static boolean hasUnusualTimes(Rule rule, Predicate<Term> isUnusual) {
     var literals = new ArrayList<>(rule.body());
     Literals.points(rule.body()).forEach(point -> literals.addAll(point.body()));
     var terms = new ArrayList<Term>(rule.head().arguments());
@@ -170,7 +171,11 @@ public final class EarlierPlanners {
         aggregate.target().ifPresent(terms::add);
       }
     }
-    return terms.stream().anyMatch(EarlierPlanners::mayHaveNoValue);
+    return terms.stream().anyMatch(isUnusual);
+  }
+
+  private static boolean isPartialNumber(Term term) {
+    return Linear.isInteger(term.type()) && mayHaveNoValue(term);
   }
 
   private static boolean mayHaveNoValue(Term term) {

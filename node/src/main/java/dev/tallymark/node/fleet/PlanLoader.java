@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,13 +73,17 @@ final class PlanLoader {
   }
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
+    return compile(startPoint, layout);
+  }
+
+  private Result<CompiledProgram> compile(StartPoint startPoint, Layout.Fleet placed) {
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
                   CompiledProgram.compile(
-                      allRevisions, program.schemaRevision(), layout, source, startPoint));
+                      allRevisions, program.schemaRevision(), placed, source, startPoint));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());
@@ -110,11 +115,11 @@ final class PlanLoader {
             written ->
                 Result.of(
                     EarlierPlanners.mayBeUnsafe(written, stored, layout, startPoint), List.of()))
-        && compile(startPoint)
-            .value()
-            .flatMap(own -> own.plan().decode(genesis.schema()))
-            .filter(own -> EarlierPlanners.waitsAsLong(stored, own))
-            .isEmpty();
+        && Stream.of(layout, new Layout.Fleet(layout.shards()))
+            .distinct()
+            .flatMap(placed -> compile(startPoint, placed).value().stream())
+            .flatMap(own -> own.plan().decode(genesis.schema()).stream())
+            .noneMatch(own -> EarlierPlanners.waitsAsLong(stored, own));
   }
 
   private boolean mayHaveErred(StartPoint startPoint) {
