@@ -8,10 +8,11 @@ They delayed answers and never changed them. Two are fixed, one cannot be fixed 
 
 **Cause.** `Owner` took an atom with no constant and no outer variable to select nothing, as if every table listed every depot.
 
-**Fix.** Such an atom gives a group like any other.
+**Fix.** Such an atom gives a group. If that has no depot at all, every depot is still awaited.
+Our first fix waited for nobody then. That gave the rows earlier stamps than a stored plan does, so a run that was resumed after the upgrade lost those whose windows were open. The test has that case.
 
-**Cost.** If the table does list the whole fleet, each seal names all those depots, and the rule's candidates are sifted when they come and not when they are due. With a `start` it gets guards, as any group that may be empty does.
-No plan of the examples or of the benchmark's shapes changes. A program that is deployed already keeps its longer wait until it is planned again. If that table is then empty, the rows whose windows are open count as final already, and do not come.
+**Cost.** If the table does list the whole fleet, each seal names all those depots, and the rule's candidates are sifted when they come and not when they are due. While the table is empty, the rule waits for the whole fleet, as before.
+No plan of the examples or of the benchmark's shapes changes. A program that is deployed already keeps its longer wait until it is planned again.
 
 ## A tick for a group with no depots
 

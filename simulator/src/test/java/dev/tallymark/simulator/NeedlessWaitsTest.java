@@ -2,9 +2,13 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -142,6 +146,54 @@ class NeedlessWaitsTest {
     fleet.close(30 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", program)).containsExactly(List.of("lost"));
+  }
+
+  /** The first plan waits for every depot, as earlier builds made it. The table has no rows. */
+  @Test
+  void aRunThatIsPlannedAgainForThatTableLosesNoRow() {
+    var earlier = new Source("unseen", UNSEEN_ELSEWHERE);
+    String rules = UNSEEN_ELSEWHERE.replace("d != \"d001\"", "region(d, _)");
+    fleet.catalog.apply(
+        new Change.AddProgram("unseen", rules, 0, true)
+            .with(
+                CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, earlier, StartPoint.BEGINNING)
+                    .orElseThrow()));
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(HOUR, "d000", "d001");
+    Deployment old = requireNonNull(fleet.catalog.fleet().programs().get("unseen"));
+    assertThat(fleet.answers("t0", old)).isEmpty();
+
+    StartPoint later = old.startAfter(fleet.progressOf("t0", old));
+    fleet.catalog.apply(
+        new Change.ResumeProgram(
+            old.id(), 1, CompiledProgram.compile(old, fleet.genesis(), later)));
+    fleet.close(30 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", requireNonNull(fleet.catalog.fleet().programs().get("unseen"))))
+        .containsExactly(List.of("lost"));
+  }
+
+  /** The inner negation waits for every depot, although the outer one reads only d000. */
+  @Test
+  void aNegationAboveAnEmptyTableWaitsAsLongAsTheRowsBeneathIt() {
+    Deployment program =
+        fleet.deploy(
+            "moving",
+            """
+            .decl hub(depot: symbol, doors: number)
+            hub("d000", 3).
+            .decl still(parcel: symbol, at: time)
+            still(p, t) :- hub(h, _), scan{parcel: p, depot: h, at: t},
+                           !{ hub(d, _), region(d, _), scan{parcel: p, depot: d, at: u}, u = t }.
+            .decl moving(parcel: symbol) .output moving
+            moving(p) :- scan{parcel: p, at: t},
+                         !{ hub(e, _), scan{parcel: p, depot: e, at: u}, u = t, still(p, t) }.
+            """);
+    fleet.scan("P", "d000", 1, "arrive");
+
+    fleet.close(HOUR, "d000");
+
+    assertThat(fleet.answers("t0", program)).isEmpty();
   }
 
   @Test

@@ -34,9 +34,10 @@ final class AwaitedDepots {
   }
 
   /** What must have a binding for the wait to name a depot. It is empty if the wait always does. */
-  static List<Literal> bodyOf(Wait wait) {
+  static List<Literal> bodyOf(Wait wait, Collection<Variable> given) {
     return switch (wait) {
-      case Wait.Close(_, Wait.Group group, _) -> group.body();
+      case Wait.Close(_, Wait.Group group, _) ->
+          Wait.Group.isWholeTable(group.body(), given::contains) ? List.of() : group.body();
       case Wait.Close(_, Wait.One(Term.Call name), _) ->
           List.of(Literals.equal(new Variable("awaited depot", name.type()), name));
       default -> List.of();
@@ -48,7 +49,7 @@ final class AwaitedDepots {
    * variables. False if that cannot be shown.
    */
   static boolean exist(Wait wait, Collection<Variable> given, List<Literal> body, Needs needs) {
-    List<Literal> group = bodyOf(wait);
+    List<Literal> group = bodyOf(wait, given);
     var images = new HashMap<Variable, Term>();
     Variables.of(group).stream().filter(given::contains).forEach(one -> images.put(one, one));
     return new AwaitedDepots(group, needs).followsFrom(body, images, Set.of());

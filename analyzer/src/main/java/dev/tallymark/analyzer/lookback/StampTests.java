@@ -32,14 +32,14 @@ final class StampTests {
 
   /** Holds if the wait ends after the time. It may name the given variables of the rule. */
   List<Literal> later(Wait wait, Collection<Variable> given, long time) {
-    var literals = new ArrayList<>(apart(AwaitedDepots.bodyOf(wait), given));
+    var literals = new ArrayList<>(apart(AwaitedDepots.bodyOf(wait, given), given));
     literals.add(later(wait.through(), time));
     return literals;
   }
 
   /** Holds just where {@link #later(Wait, Collection, long)} does not. */
   Literal noLater(Wait wait, Collection<Variable> given, long time) {
-    if (AwaitedDepots.bodyOf(wait).isEmpty()) {
+    if (AwaitedDepots.bodyOf(wait, given).isEmpty()) {
       return noLater(wait.through(), time);
     }
     List<Literal> later = later(wait, given, time);

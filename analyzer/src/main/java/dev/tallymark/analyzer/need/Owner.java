@@ -69,6 +69,18 @@ record Owner(Optional<Term> depot, List<Literal> where) {
   }
 
   boolean covers(Owner other, Set<Variable> known) {
+    if (depot.isPresent() && other.isWholeTable(known)) {
+      // That may stand for every depot, even where this group has some.
+      return isWholeTable(known) && includes(other, known) && other.includes(this, known);
+    }
+    return includes(other, known);
+  }
+
+  private boolean isWholeTable(Set<Variable> known) {
+    return depot.isPresent() && !isOne(known) && Wait.Group.isWholeTable(where, known::contains);
+  }
+
+  private boolean includes(Owner other, Set<Variable> known) {
     if (depot.isEmpty() || other.depot.isEmpty()) {
       return depot.isEmpty();
     }

@@ -1,9 +1,11 @@
 package dev.tallymark.analyzer.plan;
 
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One part of a need, as a formula over variables. A list of waits is met when each one is.
@@ -29,5 +31,21 @@ public sealed interface Wait {
   record One(Term depot) implements Owners {}
 
   /** Each {@code depot} that satisfies a body, which reads only relations that never change. */
-  record Group(Variable depot, List<Literal> body) implements Owners {}
+  record Group(Variable depot, List<Literal> body) implements Owners {
+    /**
+     * Whether the body only lists whole tables, as {@code hub(d, _)} does. If that gives no depot,
+     * every depot is awaited. Earlier builds always did so, and a run that is planned again must
+     * give its rows the same stamps, or it would take some for given that are not.
+     */
+    public static boolean isWholeTable(List<Literal> body, Predicate<Variable> isGiven) {
+      return !body.isEmpty()
+          && body.stream()
+              .allMatch(
+                  literal ->
+                      literal instanceof Literal.Atom atom
+                          && atom.arguments().size() > 1
+                          && Variables.of(atom).size() == atom.arguments().size()
+                          && Variables.of(atom).stream().noneMatch(isGiven));
+    }
+  }
 }
