@@ -148,7 +148,10 @@ final class AwaitedCloses {
             ? List.of(Substitution.of(key).apply(depot))
             : group.orElseThrow().at(key);
     if (named.isEmpty()) {
-      return List.of();
+      return wait.owners() instanceof Wait.Group(_, var body)
+              && Wait.Group.isWholeTable(body, key::containsKey)
+          ? everyDepot
+          : List.of();
     }
     if (!named.stream().allMatch(Term.Symbol.class::isInstance)) {
       return everyDepot;
