@@ -28,3 +28,6 @@ A plan that an earlier build stored is [made again](w1-old-plans-kept-their-faul
   The oracle fails on a few aggregates of an outer variable, and once read a name in a negated atom otherwise than the compiler, which takes it for the witness of a `min`.
 - The needs and refusals of about 180 programs from the examples, the documents and the benchmark are those of commit 08e68a77, with and without a start.
 - The changes to `LookBackTest`, `SchemaGrowthTest`, `UndefinedResultsTest` and the oracle only add to what is checked.
+- `FreePrograms` lets any kind of subgoal stand in any body, also with times in days. About 9,000 of its programs were judged, some with a start, an end or blinded parcels. They found only [rows that a start lost](a-start-lost-rows-that-wait-for-nobody.md).
+- The four generators' programs also ran in families of near misses: about 7,000 families on a twin's shared arrangements, and 1,300 on whole simulated fleets, with late deployments, starts, restarts, float and unsigned columns, and parcel numbers that differ in one byte. None gave a wrong, early or late answer.
+- We read `PlainGuards`, `PointOrigins` and the bound on the rounds of `Blinding`, and found no wrong step. The edges of days, weeks, months and years are consistent at every change of every zone from 1970 to 2039.
