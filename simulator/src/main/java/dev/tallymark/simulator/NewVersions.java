@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
+import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.NewTable;
@@ -23,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -30,6 +35,14 @@ import java.util.stream.Stream;
 final class NewVersions {
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
   private static final int TRIES = 20;
+
+  /** The names of the programs whose windows begin long and are always shortened. */
+  static final String SHRINKING = "w";
+
+  /** The end of a window within a negation or an aggregate. */
+  private static final Pattern WINDOW = Pattern.compile("(\\{ [^.]*?<=? \\w+ \\+ )\\d+");
+
+  private static final int LONG_WINDOW = 9;
 
   private final Dice dice;
   private final Cluster cluster;
@@ -75,16 +88,23 @@ final class NewVersions {
 
   /** Several requests may be under way at once. */
   void perhapsReplace(Deployment program) {
-    for (int left = replacing && dice.percent(70) ? dice.between(1, 3) : 0; left > 0; left--) {
+    boolean shrinks = program.name().startsWith(SHRINKING);
+    for (int left = shrinks || (replacing && dice.percent(70)) ? dice.between(1, 3) : 0;
+        left > 0;
+        left--) {
       long delay = dice.upToOneOf(100, shape.millis() / 3, shape.millis());
       var request =
           new NewSource(
               program.name(),
               program.origin(),
-              edited(program),
+              edited(
+                  program,
+                  shrinks ? text -> withWindows(text, dice.between(1, 4)) : this::withOtherNumbers),
               program.schemaRevision(),
               program.options().localWork(),
-              timeNear(delay),
+              shrinks && dice.percent(70)
+                  ? OptionalLong.of(workload.eventTime(dice.between(6, Workload.LAST)))
+                  : timeNear(delay),
               "admin",
               0);
       ask(
@@ -164,28 +184,55 @@ final class NewVersions {
             workload.eventTime(Math.clamp(reached + dice.between(-8, 4), 0, Workload.LAST + 2)));
   }
 
+  /** A program for {@link #SHRINKING}. */
+  Change.AddProgram withLongWindows(String name) {
+    while (true) {
+      String drawn =
+          dice.percent(50)
+              ? Variants.member(dice.among(Variants.SILENCES), 6, dice.random())
+              : WindowedPrograms.of(dice.random());
+      String text = withWindows(drawn, LONG_WINDOW);
+      var add = new Change.AddProgram(name, text, 0, true);
+      if (!text.equals(drawn)
+          && !(shape.wallClock() && text.contains("tick("))
+          && compiles(name, text, LocalWork.AT_DEPOTS)) {
+        return add;
+      }
+    }
+  }
+
+  private static String withWindows(String text, int length) {
+    return WINDOW.matcher(text).replaceAll("$1" + length);
+  }
+
+  private String withOtherNumbers(String text) {
+    return NUMBER
+        .matcher(text)
+        .replaceAll(
+            number ->
+                dice.percent(40)
+                    ? Long.toString(Math.abs(Long.parseLong(number.group()) + dice.between(-2, 2)))
+                    : number.group());
+  }
+
   /** The source with some of its numbers changed, which leaves its outputs as they are. */
-  private String edited(Deployment program) {
+  private String edited(Deployment program, UnaryOperator<String> edit) {
     for (int left = TRIES; left > 0; left--) {
-      String text =
-          NUMBER
-              .matcher(program.source())
-              .replaceAll(
-                  number ->
-                      dice.percent(40)
-                          ? Long.toString(
-                              Math.abs(Long.parseLong(number.group()) + dice.between(-2, 2)))
-                          : number.group());
-      var layout = new Layout.Fleet(shape.shards(), program.options().localWork());
-      var source = new Source(program.name(), text);
+      String text = edit.apply(program.source());
       if (!text.equals(program.source())
-          && new CompileBudget()
-              .limit(source, () -> Compiler.compile(workload.schema(), source, layout))
-              .value()
-              .isPresent()) {
+          && compiles(program.name(), text, program.options().localWork())) {
         return text;
       }
     }
     return program.source() + "\n";
+  }
+
+  private boolean compiles(String name, String text, LocalWork localWork) {
+    var layout = new Layout.Fleet(shape.shards(), localWork);
+    var source = new Source(name, text);
+    return new CompileBudget()
+        .limit(source, () -> Compiler.compile(workload.schema(), source, layout))
+        .value()
+        .isPresent();
   }
 }

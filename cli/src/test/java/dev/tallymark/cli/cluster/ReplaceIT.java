@@ -106,6 +106,18 @@ class ReplaceIT {
             .map(one -> one.at("/row/n").intValue() + " from version " + one.get("version"))
             .containsExactly("1 from version 3");
       }
+
+      tally.insist("PUT", path + "?handover=false", count.formatted("1h")).is(400);
+      tally.insist("PUT", path + "?replace=true&handover=false", count.formatted("1h")).is(200);
+      assertThat(
+              tally
+                  .insist("GET", path + "/versions", "")
+                  .is(200)
+                  .json()
+                  .get("versions")
+                  .valueStream())
+          .map(one -> one.get("cause").asString() + " " + one.get("handover"))
+          .endsWith("replaced true", "replaced false");
     }
   }
 

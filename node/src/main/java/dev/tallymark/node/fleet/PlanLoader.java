@@ -12,12 +12,14 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,21 +99,33 @@ final class PlanLoader {
         && !own.plan().equals(program.options().plan().get());
   }
 
+  /**
+   * Whether the stored plan may give false answers, or omit some that became final after its start.
+   */
+  boolean isUnsafe() {
+    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null)
+            instanceof Plan stored
+        && holds(
+            written ->
+                Result.of(
+                    EarlierPlanners.mayBeUnsafe(written, stored, layout, program.startPoint()),
+                    List.of()));
+  }
+
   private boolean mayHaveErred(StartPoint startPoint) {
+    return holds(
+        written ->
+            Analyzer.analyze(written)
+                .then(
+                    it ->
+                        Result.of(
+                            EarlierPlanners.mayHaveErred(written, it, startPoint), List.of())));
+  }
+
+  private boolean holds(Function<Program, Result<Boolean>> test) {
     try {
       return new CompileBudget(3L * CompileBudget.STEPS, () -> {})
-          .limit(
-              source,
-              () ->
-                  Language.check(genesis.schema(), source)
-                      .then(
-                          written ->
-                              Analyzer.analyze(written)
-                                  .then(
-                                      it ->
-                                          Result.of(
-                                              EarlierPlanners.mayHaveErred(written, it, startPoint),
-                                              List.of()))))
+          .limit(source, () -> Language.check(genesis.schema(), source).then(test))
           .value()
           .orElse(false);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
