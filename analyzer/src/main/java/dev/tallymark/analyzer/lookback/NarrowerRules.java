@@ -144,7 +144,8 @@ final class NarrowerRules {
 
   /** It holds just where the wait names no depot, and so gives no stamp. */
   private static Literal.Point depotsOf(Wait wait, Literal.Point point) {
-    return new Literal.Negation(point.outer(), AwaitedDepots.bodyOf(wait, point.outer()), point.span());
+    return new Literal.Negation(
+        point.outer(), AwaitedDepots.bodyOf(wait, point.outer()), point.span());
   }
 
   private static boolean namesADepotIf(
