@@ -82,7 +82,7 @@ public final class EarlierPlanners {
             .anyMatch(
                 verdict ->
                     verdict instanceof Analysis.Waits waits
-                        && waits.need().stream().anyMatch(EarlierPlanners::mayAskForNothing));
+                        && waits.need().stream().anyMatch(wait -> mayAskForNothing(wait, waits.point())));
   }
 
   /** The stored plan may then decide or forget something before all its facts have come. */
@@ -103,8 +103,8 @@ public final class EarlierPlanners {
                         && !shapes.containsAll(shapesOf(table)));
   }
 
-  private static boolean mayAskForNothing(Wait wait) {
-    return !AwaitedDepots.bodyOf(wait).isEmpty()
+  private static boolean mayAskForNothing(Wait wait, Literal.Point point) {
+    return !AwaitedDepots.bodyOf(wait, point.outer()).isEmpty()
         || wait.through().stream().anyMatch(EarlierPlanners::mayHaveNoValue);
   }
 
