@@ -82,7 +82,8 @@ public final class EarlierPlanners {
             .anyMatch(
                 verdict ->
                     verdict instanceof Analysis.Waits waits
-                        && waits.need().stream().anyMatch(wait -> mayAskForNothing(wait, waits.point())));
+                        && waits.need().stream()
+                            .anyMatch(wait -> mayAskForNothing(wait, waits.point())));
   }
 
   /** The stored plan may then decide or forget something before all its facts have come. */
