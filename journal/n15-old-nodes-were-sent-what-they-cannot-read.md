@@ -12,10 +12,11 @@ By reading, an old member that took over during a holiday broke its site's promi
 - A site with an older node makes no promise for its holiday. One that slept through the promise gets no news, and so cannot take over.
 - An older tally node is offered no copy of a twin.
 
-We went through everything else that has been added to what nodes send. Each is a new topic or kind that the old build drops, a last field that it ignores, or a tagged field. Copies of answers have the old form.
+We went through the list of all else that has been added to what nodes send. Each is a new topic or kind that the old build drops, a last field that it ignores, or a tagged field. Copies of answers have the old form.
 A plan that names `WAIT_TIME` only on the shards is one that an old tally node cannot run, so it plans that program again, and [that plan is replaced](w1-old-plans-kept-their-faults.md) after the upgrade.
 
 **The tests.** `OlderBuildsTest`, `OlderBuildsInFleetTest` and their mutants. They play the old node's part, since the tests have no old build.
+We also upgraded a fleet of 08e68a77 on real processes, with such a program and a replacement on the way, and an old site that was paused while the program was added. No node halted. The holiday and the copy of a twin were not run against that build.
 
 **What it cost.** Those changes wait for the end of an upgrade. An old tally node that has lost its disk has the depots replay their logs, or waits for its upgrade if facts have expired, and a write-off may wait for it too.
 A message that tells a version is up to 18 bytes longer, and the receipt for news one. Earlier builds of version 3 count as older ones.
