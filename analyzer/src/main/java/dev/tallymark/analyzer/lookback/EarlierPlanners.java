@@ -1,5 +1,4 @@
 package dev.tallymark.analyzer.lookback;
-import java.util.function.Predicate;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Tells the runs that the planners of earlier builds could get wrong. */
@@ -38,7 +38,8 @@ public final class EarlierPlanners {
    */
   public static boolean mayHaveErred(Program written, Analysis analysis, StartPoint startPoint) {
     boolean isCut = startPoint.start() != Time.NEVER || startPoint.scope().until() != Time.FOR_EVER;
-    return written.rules().stream().anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::mayHaveNoValue))
+    return written.rules().stream()
+            .anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::mayHaveNoValue))
         || (isCut && !ExactStamps.holdFor(analysis));
   }
 
@@ -57,7 +58,8 @@ public final class EarlierPlanners {
       return false;
     }
     return (scope.until() != Time.FOR_EVER && mayEndWrongly(analysis))
-        || (written.rules().stream().anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::isPartialNumber))
+        || (written.rules().stream()
+                .anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::isPartialNumber))
             && Analyzer.analyzeGuarded(RestrictedProgram.of(analysis, startPoint).program())
                 .then(restricted -> Planner.plan(restricted, layout))
                 .value()
