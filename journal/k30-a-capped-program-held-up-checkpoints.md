@@ -9,3 +9,7 @@
 **Test.** `LesserPromisesTest`, and `WaitingDisclosuresTest` for the answers and their progress, also across a restart.
 
 **Cost.** Those answers count as the program's state, so a very long outage of the catalog can use up its room.
+
+## Attempts to break it
+
+On real processes, a capped program derived 60,000 answers while two of three tally nodes were down, and the third restarted. Every node had them all afterwards.

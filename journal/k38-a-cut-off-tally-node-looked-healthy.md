@@ -18,3 +18,5 @@ Now a node whose silence most nodes share stays well, and warns (`CutOffHealthTe
 A minority that is cut off from the twins alone still gives 503. A fleet whose only program is suspended, or critical and complete, stays well.
 
 The fix's test had been given the name of `IsolationTest`, and so had replaced its 13 tests of quotas, which three mutants need. They are back, unchanged, and pass.
+
+On real processes, two of three tally nodes were cut off in turn. Each gave 503 after 19 s while the others gave 200, and was well again at once afterwards.

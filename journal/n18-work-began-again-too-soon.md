@@ -12,4 +12,6 @@
 
 ## Attempts to break it
 
-This was only read. A twin stops following the catalog only after an order that a change of programs or arrangements has caused, so the ends of passes cannot keep it from following.
+At first this was only read. A twin stops following the catalog only after an order that a change of programs or arrangements has caused, so the ends of passes cannot keep it from following.
+
+On real processes, with delays of 150 to 400 ms, 2% loss and an unbroken run of deploys and removals in its lane, a running program followed each of six closes within a second.

@@ -12,4 +12,6 @@
 
 ## Attempts to break it
 
-This was only read. The engine, a depot's guards and the estimate all cut a table by its first row, and every row of one table has the same columns. We found no other reader of a later table.
+At first this was only read. The engine, a depot's guards and the estimate all cut a table by its first row, and every row of one table has the same columns. We found no other reader of a later table.
+
+On real processes, six readers (a join, a negation, a count, a group of depots, a tick and a negation within a depot) then went through a table with two added columns, rows that differed only in those, and restarts. Each had the right number of answers.

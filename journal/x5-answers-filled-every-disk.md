@@ -22,6 +22,18 @@ Only that twin suspends them. Its repair stops if the copy has no room, and is t
 
 **Cost.** While a twin lacks a program no fact expires, and the repair can come up to an hour after room has been made. The size of a checkpoint is an estimate, so state that compresses very well can be suspended although it would have fitted.
 
+## A depot's disk
+
+**How it showed.** Ten programs with a negation within the depot, each within its quota, derived 700 bytes from each fact. After 30,000 facts the owner's file system of 400 MiB was full, and the site acknowledged nothing, again after each restart.
+
+**Cause.** A depot keeps on disk what such programs derive, and nothing there looked at the free space.
+
+**Fix.** Once a depot's disk is short, its `DerivationGuard` counts what each program writes. When a lane has had a quarter of what is free, those that write more than their share are suspended. A program's checkpoint is left out unless it takes under a thirty-second of that room.
+
+**Test.** `DerivationsFillDiskTest` and its mutant. The same run on real processes then had every fact acknowledged.
+
+**Cost.** Such a program has to be resumed or deleted, and what it wrote stays until then. Each restart of the owner lets it write a further quarter of the room that is left.
+
 ## Attempts to break it
 
 Three faults were found in the simulator, and are fixed. Each has a test in `AnswersFillDiskTest` that fails without its fix. No real small disk was tried for these.

@@ -21,4 +21,7 @@ interface Berth {
 
   /** Tells the leash how much its parts hold now. */
   void weigh();
+
+  /** A part has put so much more of what it derives on the disk. */
+  void stored(long bytes);
 }

@@ -61,6 +61,7 @@ final class Parts {
   private final ExtractSpool spool;
   private final CostlyPrograms costly;
   private final Carries carries;
+  private final DerivationGuard derivationGuard;
   private final Dispatcher dispatcher;
   private final Long2ObjectLinkedOpenHashMap<Program> running =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -91,6 +92,8 @@ final class Parts {
     spool = new ExtractSpool(works, extracts);
     costly = new CostlyPrograms(works.host().clock(), extracts, running.values());
     carries = new Carries(works);
+    derivationGuard =
+        new DerivationGuard(works.host().clock(), works.host().disk().scratch(), works.lane());
     dispatcher = new Dispatcher(works, again);
   }
 
@@ -159,6 +162,10 @@ final class Parts {
 
   Works works() {
     return works;
+  }
+
+  DerivationGuard derivationGuard() {
+    return derivationGuard;
   }
 
   CostlyPrograms costly() {

@@ -211,6 +211,11 @@ final class Program implements Berth {
     leash().weigh(bytes);
   }
 
+  @Override
+  public void stored(long bytes) {
+    parts.derivationGuard().wrote(this, bytes);
+  }
+
   private Stream<StatelessPart> lone() {
     return reads.stream().flatMap(read -> Stream.ofNullable(read.alone));
   }
