@@ -4,6 +4,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +74,14 @@ final class Silence {
     } else {
       fallSilent();
     }
+  }
+
+  boolean isAtTheOnlyOpenSite() {
+    return cluster.newestFleet().sites().values().stream()
+        .filter(Site::isOpen)
+        .map(Site::depot)
+        .toList()
+        .equals(List.of(depot.name()));
   }
 
   boolean hasBegun() {
