@@ -22,4 +22,4 @@ Three relatives were found by reading, and each has a test:
 ## Attempts to break it
 
 These ended no node, with 128 MiB at the depots and 256 at the tally nodes, and a restart of one of each in the middle: large constant and computed patterns, 150 time zones in a program, ranges of 200,000 symbols,
-rows of 600 columns, symbols of 60 KB as parcels and as keys, 1,200 arrangements, 200,000 short windows, chains of 30 negations, 5,000 nested containers, a backlog of 400,000 facts, and 1,500 subscribers that read nothing.
+rows of 600 columns, symbols of 60 KB as parcels and as keys, 1,200 arrangements, 200,000 short windows, chains of 30 negations, 5,000 nested containers, a backlog of 400,000 facts, 1,500 subscribers that read nothing, 400 programs with long answers, and three lanes that each took the quota in turn.

@@ -27,3 +27,5 @@ In a fleet on a manual clock, a scanner's token could still close 1,000 years ah
 ## What stays open
 In a fleet whose clock is manual, the founding token can still close its depot for ever (`AbuseIT`, as a known bug). Whoever plays recorded traffic ends its input with exactly that call and that token, and the reproductions of D6 and N2 require its 200.
 Nothing in the request or the fleet tells a thief's call from theirs, so no rule can refuse the one and take the other. The operator can keep that token from the scanners, or revoke it.
+
+A node that was down during a revocation, and then cannot reach the catalog, accepts that token until it does. It has received just what a node has that is cut off with no revocation, and that one must go on acknowledging facts. So only a token that expires can be shut out there.

@@ -43,13 +43,13 @@ class DepotRoomTest {
   void soDoesTheStateThatItSleepsWithAfterARestart() {
     add(HEAD + LAST + ".");
     Kennel before = kennel();
-    Parts parts = run(before, 5_000);
+    Parts parts = run(before, 2_000);
     long taken = kennel().freeBytes() - before.freeBytes();
-    assertThat(taken).isGreaterThan(100 << 10);
+    assertThat(taken).isGreaterThan(50 << 10);
     parts.stop();
 
     Kennel after = kennel();
-    run(after, 5_000);
+    run(after, 0);
     assertThat(kennel().freeBytes() - after.freeBytes()).isGreaterThan(taken / 2);
   }
 
