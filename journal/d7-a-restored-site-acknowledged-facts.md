@@ -42,3 +42,6 @@ Members that have both just started now run the same check before they take a ca
 **Test.** `RestoredSiteTest.machinesThatWereRolledBackWholeAcknowledgeNothingIfTheirLineIsUp`, and `aSiteThatStartsWhileItIsCutOffRefusesNoCall` for the ordinary case.
 
 **Cost.** After both members have restarted, the first acknowledgement comes a round trip later, or 1.4 s later if the site is cut off. Calls wait meanwhile, and are not refused. The pair's `State` has one more flag.
+
+**An attempt to break it.** The simulator's later drills put the machines of random sites back to random moments, and seed 20025084 had a fact acknowledged with the line up. Those disks were from after the log was created and before it was known to be registered, like an image of a new site.
+The members then meet twice, and by the second time one of them no longer counted as just started. The owner now remembers that the check is owed, at no further cost. `FreshImageTest` shows it.

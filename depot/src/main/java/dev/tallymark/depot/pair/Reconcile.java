@@ -124,7 +124,11 @@ final class Reconcile extends Session {
     term = 1 + Math.max(self.pair().termZero(), Math.max(self.standing().term(), state.term()));
     self.save(self.standing().entering(term));
     // Machines that were both rolled back whole bear no mark, but both have then just started.
-    boolean maybeOld = best.registered() && self.hasJustStarted() && state.justStarted();
+    if (self.hasJustStarted() && state.justStarted() && !creating && !best.registered()) {
+      self.setOwesCheck(true);
+    }
+    boolean maybeOld =
+        best.registered() && (self.owesCheck() || (self.hasJustStarted() && state.justStarted()));
     catchUp =
         new CatchUp(
             this,
@@ -147,6 +151,7 @@ final class Reconcile extends Session {
             lacking -> {
               restoreCheck = null;
               if (lacking.isEmpty()) {
+                self.setOwesCheck(false);
                 offer();
               } else {
                 self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog

@@ -36,6 +36,7 @@ final class Self {
   private long attempts;
   private boolean restored;
   private boolean justStarted = true;
+  private boolean owesCheck;
   private long ledgerDue = Long.MAX_VALUE;
 
   Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
@@ -102,6 +103,18 @@ final class Self {
 
   boolean hasJustStarted() {
     return justStarted;
+  }
+
+  /**
+   * Whether both members started with a log that they did not know to be registered. They meet
+   * again once they do, and only then can the twins be asked about it.
+   */
+  boolean owesCheck() {
+    return owesCheck;
+  }
+
+  void setOwesCheck(boolean owes) {
+    owesCheck = owes;
   }
 
   void reconciled() {
