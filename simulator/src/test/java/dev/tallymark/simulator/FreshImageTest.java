@@ -24,7 +24,8 @@ class FreshImageTest {
     fleet.startDepot("d001");
     assertThat(
             fleet.world.runUntil(
-                () -> requireNonNull(fleet.catalog.fleet().sites().get("d001")).log().isPresent(), 10_000))
+                () -> requireNonNull(fleet.catalog.fleet().sites().get("d001")).log().isPresent(),
+                10_000))
         .isTrue();
     List<FakeDisk.Copy> images =
         site("d001").stream().map(node -> fleet.member(node).disk().copy()).toList();
@@ -35,7 +36,8 @@ class FreshImageTest {
     Runnable connect = fleet.world.network().cut(site("d001"), List.of("t0", "t1"));
     fleet.world.after(1_000, connect);
     site("d001").forEach(node -> fleet.catalog.setCutOff(node, true));
-    fleet.world.after(100, () -> site("d001").forEach(node -> fleet.catalog.setCutOff(node, false)));
+    fleet.world.after(
+        100, () -> site("d001").forEach(node -> fleet.catalog.setCutOff(node, false)));
     for (int i = 0; i < images.size(); i++) {
       fleet.member(site("d001").get(i)).restore(images.get(i));
     }
