@@ -258,6 +258,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
 - [X2, X4: long symbols and unread audits ended a small depot](x2-long-symbols-ended-a-small-depot.md)
+- [N4: long defaults ended a tally node](n4-long-defaults-ended-a-tally-node.md)
 - [Variants that were tried from outside](variants-tried-from-outside.md)
 - [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
 - [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)

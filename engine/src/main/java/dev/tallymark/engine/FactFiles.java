@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Reads {@code REL.facts}: a tuple on each line, with tabs between the values, as Soufflé does. */
@@ -82,10 +83,23 @@ public final class FactFiles {
     return readAll(new FactReader(file, relation, schema.layout(relation), "\t"), false);
   }
 
-  /** The same for the contents of such a file. */
-  public static List<byte[]> read(byte[] text, Relation relation, Schema schema)
-      throws IOException {
-    return readAll(new FactReader(text, relation, schema.layout(relation)), false);
+  /**
+   * The same for the contents of such a file. It is empty if the tuples would take more than so
+   * many bytes, as short lines with long defaults can.
+   */
+  public static Optional<List<byte[]>> read(
+      byte[] text, Relation relation, Schema schema, long mostBytes) throws IOException {
+    try (var reader = new FactReader(text, relation, schema.layout(relation))) {
+      var tuples = new ArrayList<byte[]>();
+      for (long bytes = 0; reader.nextLine(); ) {
+        tuples.add(reader.values());
+        bytes += tuples.getLast().length;
+        if (bytes > mostBytes) {
+          return Optional.empty();
+        }
+      }
+      return Optional.of(tuples);
+    }
   }
 
   public static List<byte[]> read(Path file, Relation relation) throws IOException {

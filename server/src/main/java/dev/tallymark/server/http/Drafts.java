@@ -39,6 +39,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class Drafts {
   private static final List<String> MEMBERS = List.of("source", "facts", "since", "through");
 
+  /** Only long defaults can make the facts of one request take this much. */
+  private static final long MAX_FACTS_BYTES = 8 << 20;
+
   private final Genesis genesis;
   private final Schema schema;
 
@@ -136,6 +139,7 @@ final class Drafts {
       throw new Problem(400, "`facts` is an object, with a list of facts for each stream.");
     }
     var facts = new ArrayList<Trial.Fact>();
+    long bytes = 0;
     for (var entry : byStream.properties()) {
       int number = schema.streamNumber(entry.getKey());
       if (number < 0 || !entry.getValue().isArray()) {
@@ -144,9 +148,15 @@ final class Drafts {
             "Each member of `facts` is a stream's name with a list of facts. GET /v1/schema names them.");
       }
       for (int line = 0; line < entry.getValue().size(); line++) {
-        facts.add(
-            new Trial.Fact(
-                number, parse(schema.streams().get(number), entry.getValue().get(line), line)));
+        byte[] values = parse(schema.streams().get(number), entry.getValue().get(line), line);
+        bytes += values.length;
+        if (bytes > MAX_FACTS_BYTES) {
+          throw new Problem(
+              413,
+              "With their defaults the facts would take over %d MiB. Give fewer."
+                  .formatted(MAX_FACTS_BYTES >> 20));
+        }
+        facts.add(new Trial.Fact(number, values));
       }
     }
     return facts;

@@ -14,7 +14,14 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.ColumnLayout;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.StaticTable;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Adds to the fleet's schema. */
 record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies) {
@@ -23,6 +30,9 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   /** Each further try follows another admin's change, or an election. */
   private static final int TRIES = 3;
+
+  /** A row takes more than this on the heap whatever it holds, so any table may gain as much. */
+  private static final int SHORT_DEFAULTS_BYTES = 32;
 
   void put(Exchange exchange) {
     bodies.whole(
@@ -57,12 +67,40 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                 422,
                 "Nothing was changed. This fleet has no blinding key yet: make one with `tallymark blinding-key`.");
           }
+          requireRoomForDefaults(fleet, Language.schema(source).orElseThrow());
           if (next.equals(before)) {
             reply(session);
           } else {
             propose(session, next, () -> compare(session, source, tries - 1));
           }
         });
+  }
+
+  /** Each row of each table gets the defaults of the added columns when a program reads it. */
+  private void requireRoomForDefaults(Fleet fleet, Schema next) {
+    Schema present = genesis.atRevision(fleet.schema().revision()).schema();
+    for (Relation relation : next.statics()) {
+      List<String> known =
+          present.find(relation.name()).map(Relation::columnNames).orElse(List.of());
+      ColumnLayout layout = next.layout(relation);
+      List<Object> added =
+          IntStream.range(0, relation.columns().size())
+              .filter(column -> !known.contains(relation.columns().get(column).name()))
+              .mapToObj(layout::defaultOf)
+              .flatMap(Optional::stream)
+              .toList();
+      long rows = genesis.statics().getOrDefault(relation.name(), List.of()).size();
+      for (StaticTable table : fleet.revisions().tablesOf(relation.name())) {
+        rows = Math.max(rows, table.rows().count());
+      }
+      long bytesARow = Values.encode(added).length;
+      if (bytesARow > SHORT_DEFAULTS_BYTES && rows * bytesARow > StaticCalls.MAX_ROWS_BYTES) {
+        throw new Problem(
+            422,
+            "Nothing was changed. The new defaults of `%s` would take over %d MiB in its %d rows. Give shorter ones."
+                .formatted(relation.name(), StaticCalls.MAX_ROWS_BYTES >> 20, rows));
+      }
+    }
   }
 
   private void propose(Session<Tally> session, SchemaChanges next, Runnable overtaken) {

@@ -22,6 +22,9 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
   /** It is read on the node's own thread, and every node keeps it. */
   private static final int MAX_TABLE_BYTES = 4 << 20;
 
+  /** Only long defaults can make the rows of such a table take this much. */
+  static final long MAX_ROWS_BYTES = 24 << 20;
+
   void put(Exchange exchange) {
     OptionalLong from = StartJson.time(exchange, "from");
     bodies.whole(
@@ -82,7 +85,14 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   private StaticTable.Rows rows(byte[] text, Relation relation) {
     try {
-      return StaticTable.Rows.of(relation.name(), FactFiles.read(text, relation, genesis.schema()));
+      return FactFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES)
+          .map(tuples -> StaticTable.Rows.of(relation.name(), tuples))
+          .orElseThrow(
+              () ->
+                  new Problem(
+                      413,
+                      "With their defaults the rows would take over %d MiB. Nothing was changed."
+                          .formatted(MAX_ROWS_BYTES >> 20)));
     } catch (IOException malformed) {
       throw new Problem(400, malformed.getMessage() + ". Nothing was changed.");
     }
