@@ -24,7 +24,18 @@ class LongDefaultsIT {
       throws Exception {
     Path schema = Files.writeString(temp.resolve("schema.dl"), SCHEMA);
     try (Cluster cluster =
-        Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual", "--tally-heap", "256m", "--schema", schema)) {
+        Cluster.up(
+            temp,
+            "--depots",
+            1,
+            "--tallies",
+            1,
+            "--clock",
+            "manual",
+            "--tally-heap",
+            "256m",
+            "--schema",
+            schema)) {
       Node admin = cluster.node("t0").as(cluster.adminToken());
       String facts =
           IntStream.range(0, 25_000)
