@@ -50,6 +50,8 @@ def use_tokens(run):
             node, method, path, body = rng.choice(forbidden_calls(caller, run))
             run.call("forbidden", rng.choice(fleet.tallies) if node in fleet.tallies else node, method, path, body,
                      token=token if caller == role else "", role=caller, call=f"{method} {path}", expires=expires)
+        if role == "depot" and not expires:
+            run.call("mistake", rng.choice(fleet.site("d000")), "POST", "/v1/close", {"through": YEAR_2099}, token=token, mistake="a scanner's close far ahead")
         if expires:
             time.sleep(max(0, expires + 50 - now()) / 1000)
         elif not revoke(run, rng.choice(fleet.tallies), number_in_catalog, token, role):

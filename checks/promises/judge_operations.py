@@ -15,6 +15,7 @@ MISTAKES = {
     "another depot's fact": (403, 1, "F15"),
     "an unknown parameter": (400, None, "F15"),
     "a close in the future": (400, None, "F7"),
+    "a scanner's close far ahead": (400, None, "S5 S8"),
     "a seal that no node made": (404, None, "A8"),
     "a cursor that no node made": (400, None, "A3"),
     "a negation with no end": (422, None, "L2"),
