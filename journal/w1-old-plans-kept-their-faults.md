@@ -31,5 +31,6 @@ To suspend for that would end every `reached` that was added with the default `s
 
 - A depot that had left was not asked. If it was off, a working run was replaced by one that waited for its log without end. Such a run now keeps its plan until that depot replies.
 - The search for old plans ran on the thread that loads new ones, so a few costly programs could keep a restarted node from following the catalog for minutes. It has its own thread now (`SlowPlanningTest`).
+- The comparison suspended healthy programs in one simulator seed of 200. This build now marks each plan that it makes (`StoredPlan.ofThisBuild`), and never suspects a marked one. The mark is in the packing and not in the digest, so earlier builds read and keep it. The simulator's other planner leaves it off, and so still tries the comparison.
 - We found no way to a loop, a lost answer or a repeat. A run is now known by its start too, so a new plan that equals the old one cannot be taken for it.
 - `AnswersBeforeStartTest` now plants its faulty plan under another source. Its plan and assertions are the same, so it is as strict.

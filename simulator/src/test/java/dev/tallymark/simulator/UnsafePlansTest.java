@@ -71,12 +71,31 @@ class UnsafePlansTest {
     assertThat(fleet.answers("t0", program)).containsExactly(List.of("B", 10 * HOUR));
   }
 
+  /** No comparison is made, so not even a plan with other waits can be taken for an old one. */
+  @Test
+  void aPlanThatThisBuildMadeIsNeverSuspected() {
+    Deployment program = deploy(LONE.formatted("", FOR_EVER), compile(LONE.formatted("", "1h")));
+    expireFacts();
+    restartTallies();
+    fleet.scan("B", "d000", 10 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("B", 10 * HOUR));
+  }
+
   /** The plan is that of other rules, as a faulty planner might have made it. */
   private Deployment deploy(String source, String planned) {
-    CompiledProgram compiled =
-        CompiledProgram.compile(
-                ScriptedFleet.SCHEMA, 1, new Source("p", planned), StartPoint.BEGINNING)
-            .orElseThrow();
+    return deploy(source, compile(planned).asOfAnEarlierBuild(ScriptedFleet.SCHEMA));
+  }
+
+  private static CompiledProgram compile(String source) {
+    return CompiledProgram.compile(
+            ScriptedFleet.SCHEMA, 1, new Source("p", source), StartPoint.BEGINNING)
+        .orElseThrow();
+  }
+
+  private Deployment deploy(String source, CompiledProgram compiled) {
     fleet.catalog.apply(new Change.AddProgram("p", source, 0, true).with(compiled));
     fleet.settle();
     return ann.now("p");

@@ -44,7 +44,7 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Refuses a plan that the nodes could not read back. */
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
     byte[] encoded = PlanCodec.encode(plan);
-    var stored = StoredPlan.of(encoded, plan.schema().revision());
+    var stored = StoredPlan.ofThisBuild(encoded, plan.schema().revision());
     if (encoded.length > MAX_PLAN_BYTES || stored.decode(plan.schema()).isEmpty()) {
       var start = new Span(source, 0, 0);
       return Result.refused(
@@ -92,6 +92,12 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Whether such a plan may give false answers, or omit some that were not final at its start. */
   public static boolean isUnsafe(Deployment run, Genesis genesis) {
     return new PlanLoader(run, genesis).isUnsafe();
+  }
+
+  /** For tests: the same plan, as an earlier build would have stored it. */
+  public CompiledProgram asOfAnEarlierBuild(Schema schema) {
+    byte[] encoded = PlanCodec.encode(plan.decode(schema).orElseThrow());
+    return new CompiledProgram(lookBack, outline, StoredPlan.of(encoded, plan.schemaRevision()));
   }
 
   public void write(Out out) {

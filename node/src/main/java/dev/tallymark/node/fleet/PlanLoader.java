@@ -106,10 +106,11 @@ final class PlanLoader {
 
   /**
    * Whether the stored plan may give false answers, or omit some that became final after its start.
+   * A plan that this build made is never in doubt.
    */
   boolean isUnsafe() {
     StartPoint startPoint = program.startPoint();
-    return program.options().plan().flatMap(one -> one.decode(genesis.schema())).orElse(null)
+    return program.options().plan().filter(one -> !one.isMarked()).flatMap(one -> one.decode(genesis.schema())).orElse(null)
             instanceof Plan stored
         && holds(
             written ->

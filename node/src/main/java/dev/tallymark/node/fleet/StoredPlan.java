@@ -1,4 +1,5 @@
 package dev.tallymark.node.fleet;
+import java.util.List;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
@@ -29,9 +30,18 @@ public final class StoredPlan {
     this.body = body;
   }
 
-  /** From the bytes of {@link PlanCodec#encode}. */
+  /** From the bytes of {@link PlanCodec#encode}, as earlier builds stored them. */
   public static StoredPlan of(byte[] encoded, int schemaRevision) {
     return new StoredPlan(digestOf(encoded), schemaRevision, Squeeze.pack(encoded));
+  }
+
+  /**
+   * The same for a plan that this build has made. Its body is joined with an empty one, which marks
+   * it in a way that earlier builds read and keep. They never stored a joined body.
+   */
+  static StoredPlan ofThisBuild(byte[] encoded, int schemaRevision) {
+    byte[] marked = Squeeze.join(List.of(Squeeze.pack(encoded), Squeeze.pack(new byte[0])));
+    return new StoredPlan(digestOf(encoded), schemaRevision, marked);
   }
 
   /** For the founding schema. */
@@ -57,6 +67,11 @@ public final class StoredPlan {
     } catch (In.Malformed _) {
       return Optional.empty();
     }
+  }
+
+  /** Whether it is known to come from a planner whose waits can be trusted. */
+  boolean isMarked() {
+    return body.length > 0 && Squeeze.isJoined(body);
   }
 
   StoredPlan digestOnly() {

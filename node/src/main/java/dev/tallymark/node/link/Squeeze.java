@@ -132,11 +132,27 @@ public final class Squeeze {
     return items.toBytes();
   }
 
-  /** How long a body that is not joined would be once it is unpacked. */
+  public static boolean isJoined(byte[] body) {
+    return new In(body).index() == JOINED;
+  }
+
+  /** How long a body would be once it is unpacked. */
   public static int unpackedLength(byte[] body) {
     var in = new In(body);
+    if (in.index() != JOINED) {
+      return lengthOfOne(body);
+    }
+    int length = 0;
+    while (in.hasMore()) {
+      length += lengthOfOne(in.bytes());
+    }
+    return length;
+  }
+
+  private static int lengthOfOne(byte[] body) {
+    var in = new In(body);
     int kind = in.index();
-    return kind == PLAIN ? body.length : kind == ZSTD ? in.index() : kind;
+    return kind == PLAIN ? body.length - 1 : kind == ZSTD ? in.index() : kind;
   }
 
   private static byte[] unpackOne(byte[] body, int maxLength) {
