@@ -26,6 +26,8 @@ final class OtherPlanner {
             .map(s -> new Stage(s.tables(), s.strata(), s.sends().reversed(), s.stateless()))
             .toList();
     var other = new Plan(schema, stages, plan.outputs(), plan.streams(), plan.ticks());
-    return CompiledProgram.of(source, other, own.lookBack()).orElseThrow().asOfAnEarlierBuild(schema);
+    return CompiledProgram.of(source, other, own.lookBack())
+        .orElseThrow()
+        .asOfAnEarlierBuild(schema);
   }
 }

@@ -110,7 +110,12 @@ final class PlanLoader {
    */
   boolean isUnsafe() {
     StartPoint startPoint = program.startPoint();
-    return program.options().plan().filter(one -> !one.isMarked()).flatMap(one -> one.decode(genesis.schema())).orElse(null)
+    return program
+                .options()
+                .plan()
+                .filter(one -> !one.isMarked())
+                .flatMap(one -> one.decode(genesis.schema()))
+                .orElse(null)
             instanceof Plan stored
         && holds(
             written ->

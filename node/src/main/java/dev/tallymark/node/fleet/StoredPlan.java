@@ -1,5 +1,4 @@
 package dev.tallymark.node.fleet;
-import java.util.List;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
@@ -10,6 +9,7 @@ import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
