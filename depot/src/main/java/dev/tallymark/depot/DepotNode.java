@@ -294,7 +294,7 @@ public final class DepotNode implements Depot {
               () ->
                   admitted()
                       ? Optional.empty()
-                      : Optional.of("waiting to be admitted to the roster"));
+                      : Optional.of(Member.NOT_ADMITTED));
     }
 
     void catalogChanged() {

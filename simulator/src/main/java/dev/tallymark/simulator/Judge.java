@@ -173,7 +173,8 @@ final class Judge {
             : -LookBack.LAST_CLOCK;
   }
 
-  Row answered(Tally.Answer answer, Tally at) {
+  /** The flag says whether the row counts as having come. */
+  Row answered(Tally.Answer answer, Tally at, boolean counts) {
     Row row = ProgramModel.rowOf(answer.relation(), answer.values());
     if (answer.need().writtenOff().isEmpty()) {
       answers.putIfAbsent(new Given(row, answer.version()), cluster.world().now());
@@ -181,7 +182,7 @@ final class Judge {
       labeled.add(row);
     }
     leastStamps.merge(row, answer.stamp(), Math::min);
-    if (rows.add(row) && idleSince.isPresent()) {
+    if (counts && rows.add(row) && idleSince.isPresent()) {
       Violation.check(
           !wasDueWhenIdle(row, answer.need(), answer.version())
               || (answer.stamp() == Time.NEVER && !hadBegunWhenIdle(answer.version())),

@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
@@ -15,7 +16,9 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
@@ -221,12 +224,28 @@ final class ProgramModel {
   Plan planInOneProcess() {
     if (inOneProcess == null) {
       var source = new Source("program", version.source());
+      Schema schema = Revisions.schema(version.schemaRevision());
       inOneProcess =
-          Compiler.compile(
-                  Revisions.schema(version.schemaRevision()), source, new Layout.OneProcess())
-              .orElseThrow();
+          Compiler.compile(schema, source, new Layout.OneProcess())
+              .value()
+              .orElseGet(() -> planOfUsedRules(Language.check(schema, source).orElseThrow()));
     }
     return inOneProcess;
+  }
+
+  /** A start leaves out the rules that no output uses, so one of those may be past planning. */
+  private static Plan planOfUsedRules(Program whole) {
+    Set<String> used = Dependencies.of(whole).beneath(whole.outputs(), _ -> false);
+    var program =
+        new Program(
+            whole.schema(),
+            whole.relations(),
+            whole.rules().stream().filter(rule -> used.contains(rule.head().relation())).toList(),
+            whole.outputs(),
+            whole.directives());
+    return Compiler.compileAndExplain(Result.of(program, List.of()), new Layout.OneProcess())
+        .orElseThrow()
+        .plan();
   }
 
   long horizon() {

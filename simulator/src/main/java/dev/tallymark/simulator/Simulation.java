@@ -538,7 +538,8 @@ public final class Simulation {
     askEveryTallyNode();
     if (judges.stream().anyMatch(Judge::mayHaveLostAnswers)) {
       // Labeled answers have taken the place of the lost ones, below every subscriber's cursor.
-      subscribeAtEveryNode();
+      List<Subscriber> earlier = List.copyOf(subscribers);
+      subscribeAtEveryNode().forEach(one -> one.lookBelow(earlier));
     }
     world.run(5_000);
     judges.stream()

@@ -48,6 +48,7 @@ final class Subscriber {
   private @Nullable Connection connection;
   private boolean ended;
   private boolean left;
+  private List<Subscriber> earlier = List.of();
 
   Subscriber(World world, Dice dice, Judge judge, List<Machine<Node.AtTally>> nodes) {
     this.world = world;
@@ -103,6 +104,19 @@ final class Subscriber {
     }
     connection = null;
     left = true;
+  }
+
+  /**
+   * It vouches only for the labeled answers that these can no longer be given. Any other answer
+   * that none of them gets in time still counts as late.
+   */
+  void lookBelow(List<Subscriber> others) {
+    earlier = others.stream().filter(one -> one.judge.equals(judge)).toList();
+  }
+
+  private boolean vouchesFor(Tally.Answer answer) {
+    return earlier.stream()
+        .allMatch(one -> !answer.need().writtenOff().isEmpty() && answer.stamp() <= one.progress);
   }
 
   void settleDown() {
@@ -235,7 +249,7 @@ final class Subscriber {
     private void take(Tally.Event event) {
       switch (event) {
         case Tally.Answer answer -> {
-          Judge.Row row = judge.answered(answer, tally);
+          Judge.Row row = judge.answered(answer, tally, vouchesFor(answer));
           Violation.check(seen.add(row), "no answer comes twice on one connection", row);
           var receipt = new Receipt(answer.stamp(), answer.version());
           if (rows.putIfAbsent(row, receipt) instanceof Receipt first) {

@@ -56,6 +56,23 @@ class NewcomerAfterRestartTest {
         .isInstanceOf(ReplaceOutcome.TooLate.class);
   }
 
+  @Test
+  void norBelowAProgressThatTheNewcomerHasAllowedSince() {
+    fleet.close(5 * HOUR, "d001");
+    fleet.settle();
+
+    assertThat(admin.replace(program, hits("depart"), 4 * HOUR))
+        .isInstanceOf(ReplaceOutcome.TooLate.class);
+  }
+
+  @Test
+  void aSecondNewcomerThatNeverStartsHoldsNothingUp() {
+    fleet.catalog.apply(new Change.AddSite("d002", site("d002"), "hash"));
+    fleet.settle();
+
+    assertThat(admin.replace(program, hits("depart"), 4 * HOUR)).isEqualTo(done(4 * HOUR, "hit"));
+  }
+
   private OptionalLong joinedAt() {
     return Objects.requireNonNull(fleet.catalog.fleet().sites().get("d001")).joinedAt();
   }

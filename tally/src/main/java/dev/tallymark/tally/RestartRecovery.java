@@ -153,15 +153,11 @@ final class RestartRecovery {
         || known.closes().roster().indexOf(site.depot()) >= 0) {
       return;
     }
-    long joinedAt = site.joinedAt().getAsLong();
-    List<Integer> ended = site.status().closes().endedStreams();
     List<Long> others =
         IntStream.range(0, known.closes().streams()).mapToObj(known.closes()::through).toList();
     List<Long> closes =
         IntStream.range(0, others.size())
-            .mapToObj(
-                stream ->
-                    Math.min(others.get(stream), ended.contains(stream) ? Time.FOR_EVER : joinedAt))
+            .mapToObj(stream -> Math.min(others.get(stream), firstClose(site, stream)))
             .toList();
     if (!closes.equals(others)) {
       ends.putIfAbsent(site.depot(), new LogEnd(0, 0, closes, Time.NEVER, Time.NEVER));
@@ -171,6 +167,13 @@ final class RestartRecovery {
                   .map(depot -> requireNonNull(fleet.sites().get(depot)))
                   .toList());
     }
+  }
+
+  /** How far a depot is closed from the moment at which it joins. */
+  private static long firstClose(Site site, int stream) {
+    return site.status().closes().endedStreams().contains(stream)
+        ? Time.FOR_EVER
+        : site.joinedAt().orElse(Time.NEVER);
   }
 
   /**
@@ -385,6 +388,8 @@ final class RestartRecovery {
   /** A depot that has left, or is written off, is closed for ever, and need not reply. */
   private DepotLogs logsOf(List<Site> sites) {
     var roster = new Roster(sites.stream().map(Site::depot).toList());
+    var byName = new HashMap<String, Site>();
+    sites.forEach(site -> byName.put(site.depot(), site));
     var lengths = new TreeMap<String, Long>();
     sites.stream()
         .filter(Site::isOpen)
@@ -395,15 +400,22 @@ final class RestartRecovery {
             roster,
             genesis.schema().streams().size(),
             ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER),
-            (stream, depot) -> closeOf(roster.names().get(depot), stream, lengths.keySet()));
+            (stream, depot) -> closeOf(requireNonNull(byName.get(roster.names().get(depot))), stream));
     return new DepotLogs(closes, lengths, List.of(), ends);
   }
 
-  private long closeOf(String depot, int stream, Set<String> open) {
-    if (!open.contains(depot)) {
+  private long closeOf(Site site, int stream) {
+    if (!site.isOpen()) {
       return Time.FOR_EVER;
     }
-    List<Long> closes = requireNonNull(ends.get(depot)).closes();
-    return stream < closes.size() ? closes.get(stream) : Time.NEVER;
+    List<Long> closes = requireNonNull(ends.get(site.depot())).closes();
+    long logged = stream < closes.size() ? closes.get(stream) : Time.NEVER;
+    if (genesis.fleet().sites().containsKey(site.depot())) {
+      return logged;
+    }
+    // A newcomer may reply before its first closes are committed. Progress came so far without it.
+    long first = firstClose(site, stream);
+    boolean hasClosed = closes.stream().anyMatch(close -> close != Time.NEVER);
+    return hasClosed && first != Time.FOR_EVER ? logged : first;
   }
 }

@@ -30,6 +30,8 @@ public final class Member {
     boolean lacksLedger();
   }
 
+  public static final String NOT_ADMITTED = "waiting to be admitted to the roster";
+
   private static final long FAST_TICK_MILLIS = 200;
   private static final long SLOW_TICK_MILLIS = 1000;
   private static final long IN_STEP_MILLIS = 3500;
@@ -159,6 +161,8 @@ public final class Member {
       return Optional.of("waiting for the catalog, or all nodes of the site, to confirm the pair");
     } else if (!self.standing().registered() && self.standing().synced() > 0) {
       return Optional.of("waiting for the catalog to register the depot's log");
+    } else if (self.awaitsAdmission()) {
+      return Optional.of(NOT_ADMITTED);
     }
     return Optional.of("reconciling with " + self.partner());
   }

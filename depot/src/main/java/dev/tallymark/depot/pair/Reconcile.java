@@ -119,16 +119,13 @@ final class Reconcile extends Session {
       self.markRestored(true);
     }
     boolean creating = best.log() == Log.UNNAMED;
-    self.belongTo(creating ? Self.freshName(self.host) : best.log(), best.registered());
+    self.belongTo(creating ? self.createLog() : best.log(), best.registered());
     Point target = creating ? self.log.end() : best.end();
     term = 1 + Math.max(self.pair().termZero(), Math.max(self.standing().term(), state.term()));
     self.save(self.standing().entering(term));
     // Machines that were both rolled back whole bear no mark, but both have then just started.
-    if (self.hasJustStarted() && state.justStarted() && !creating && !best.registered()) {
-      self.setOwesCheck(true);
-    }
-    boolean maybeOld =
-        best.registered() && (self.owesCheck() || (self.hasJustStarted() && state.justStarted()));
+    boolean bothNew = self.hasJustStarted() && state.justStarted();
+    boolean maybeOld = bothNew && best.registered() && !self.hasCreated(best.log());
     catchUp =
         new CatchUp(
             this,
@@ -151,7 +148,6 @@ final class Reconcile extends Session {
             lacking -> {
               restoreCheck = null;
               if (lacking.isEmpty()) {
-                self.setOwesCheck(false);
                 offer();
               } else {
                 self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog

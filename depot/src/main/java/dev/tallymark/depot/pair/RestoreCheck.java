@@ -64,6 +64,11 @@ final class RestoreCheck {
     if (finished) {
       return;
     }
+    if (!needsEveryTwin && self.awaitsAdmission()) {
+      // It can take no call yet. Its catalog may be as old as its log, and hide twins that know more.
+      session.after(Session.RESEND_MILLIS, this::ask);
+      return;
+    }
     if (needsEveryTwin && !catalogIsFresh && !asking) {
       asking = true;
       self.catalog.refresh(
@@ -115,8 +120,9 @@ final class RestoreCheck {
   private List<Twin> unheard() {
     Fleet fleet = self.catalog.current();
     var twins = new ArrayList<Twin>();
-    // No twin reads a depot that has not been admitted.
-    for (Lane lane : self.site().joinedAt().isPresent() ? Lane.BY_PRIORITY : List.<Lane>of()) {
+    // No twin reads a depot that has not been admitted. Only a fresh catalog can tell that.
+    boolean mayBeRead = !needsEveryTwin || self.site().joinedAt().isPresent();
+    for (Lane lane : mayBeRead ? Lane.BY_PRIORITY : List.<Lane>of()) {
       if (lane.isAlwaysConnected() || fleet.runs().anyMatch(run -> run.priority() == lane)) {
         for (int shard = 0; shard < fleet.shards().size(); shard++) {
           for (String node : fleet.shards().get(shard)) {

@@ -36,7 +36,7 @@ final class Self {
   private long attempts;
   private boolean restored;
   private boolean justStarted = true;
-  private boolean owesCheck;
+  private long createdLog = Log.UNNAMED;
   private long ledgerDue = Long.MAX_VALUE;
 
   Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
@@ -105,20 +105,25 @@ final class Self {
     return justStarted;
   }
 
-  /**
-   * Whether both members started with a log that they did not know to be registered. They meet
-   * again once they do, and only then can the twins be asked about it.
-   */
-  boolean owesCheck() {
-    return owesCheck;
+  /** Gives a name to a new log. */
+  long createLog() {
+    createdLog = freshName(host);
+    return createdLog;
   }
 
-  void setOwesCheck(boolean owes) {
-    owesCheck = owes;
+  /** Then it has been there for all of that log's life. */
+  boolean hasCreated(long logName) {
+    return logName == createdLog;
   }
 
+  /** Members that do not know their log to be registered meet again, before they take any call. */
   void reconciled() {
-    justStarted = false;
+    justStarted &= !standing.registered();
+  }
+
+  /** Whether it has no entry, and does not know that its depot may write one. */
+  boolean awaitsAdmission() {
+    return log.length() == 0 && site().joinedAt().isEmpty();
   }
 
   /** Whether it is a member whose disk is being filled, and has not got the site's ledger yet. */
