@@ -44,6 +44,14 @@ Members that have both just started now run the same check before they take a ca
 **Cost.** After both members have restarted, the first acknowledgement comes a round trip later, or 1.4 s later if the site is cut off. Calls wait meanwhile, and are not refused. The pair's `State` has one more flag.
 
 **An attempt to break it.** The simulator's later drills put the machines of random sites back to random moments, and seed 20025084 had a fact acknowledged with the line up. Those disks were from after the log was created and before it was known to be registered, like an image of a new site.
-The members then meet twice, and by the second time one of them no longer counted as just started. The owner now remembers that the check is owed, at no further cost. `FreshImageTest` shows it.
+The members then meet twice, and by the second time one of them no longer counted as just started. `FreshImageTest` shows it.
+
+Two scripted attempts broke the first fix for that, and each had a close confirmed with the line up:
+
+- The owner kept in memory that the check was owed, and forgot it if it restarted between the two meetings. Now a member counts as just started until it has been in step on a registered log.
+- On disks from before the depot's admission, the site's own catalog said that no twin reads it, so the check passed at once, and the site served as soon as the catalog's news came. The check now waits for the admission, without which the site takes no call anyway.
+  So a new site whose members both restart before it is admitted serves up to 200 ms and a round trip later.
+
+`FreshImageTest` has both, and they failed before.
 
 **Attempts to break it.** On real processes, three such returns with no mark, and a scanner that called every 10 ms, gave no 200. The newer disk then brought the site back.

@@ -38,10 +38,24 @@ Twelve other mutants are requoted with the same meaning or name one more check. 
 Two checks were wrong, and are replaced:
 
 - Where a site and all tally disks were lost, a labeled answer can take the place of a lost one, below every cursor. Only the last subscribers saw it, and the judge took it for late (seed 10020064). Fresh subscribers now read every node before the judge expects no more, so a row that really is late still fails.
-- A `start` leaves out the rules that no output uses, so a late starter was accepted with such a rule that would leak. It never ran, but the simulator threw when it planned that source with no `start` (seeds 20000194 and, with replacements in every seed, 20121424). Such a source is now drawn again.
+- A `start` leaves out the rules that no output uses, so a late starter was accepted with such a rule that would leak. It never ran, but the simulator threw when it planned that source with no `start` (seeds 20000194 and, with replacements in every seed, 20121424). Such a source was then drawn again, until [the third reading](#the-third-reading).
 
 One demand has changed with the product. [To use a removed program's name again](p2-a-name-passed-to-another-program.md) now takes half of the open sites, as a replacement does.
 So that one call may wait while the only open site is silent (seed 20030005, with `-Dtallymark.replacing=50`). It must succeed once the site is back, and in any other silence at once.
+
+## The third reading
+
+Somebody who had written none of it read the changes above, and those to `checks/` since 5acff63e. None hid a bug of the product, but three were looser than they had to be.
+
+| change | verdict |
+| --- | --- |
+| Fresh subscribers where answers were lost | The reason holds, but whatever they saw counted as having come, even a row that the others were owed. **Narrowed:** they vouch only for a labeled answer at or below every other subscriber's `progress` |
+| A late starter is drawn again | That took accepted programs out of the workload. **Put back:** the model leaves out the unused rules instead. `UnusedLeakTest` gives such a program a table, a replacement and an empty disk, and no private value leaves a depot |
+| A refusal's reason lies between the call and the node's version | It let a node refuse by a version from before the call, which the old check did not. **Mended** |
+| A reused name may wait for the only open site | **Sound.** A tally node on an old disk would ask that very site, so it must know of the removal. The call must still succeed afterwards |
+| `reasons` in `checks/wording.py` calls a row final once its needs are closed | **Sound,** and no looser. Such a row is delivered as final. Each verdict still has to be the one expected, and the sample has one more row |
+| `checks/promises` accepts a handed-over row in a question, and one whose earlier rules had no need | **Sound.** Both versions must derive it. It is demanded only within 10 s of the boundary, and the longest window that is replaced there is 8 s |
+| `checks/promises` lets a handed-over row expire by the earlier version's time | **Sound.** That is its stamp. Delivered rows are now demanded up to the reader's `progress`, which is no earlier than before |
 
 ## What the later drills leave out
 

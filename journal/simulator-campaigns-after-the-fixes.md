@@ -48,7 +48,7 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 13. The new drill silenced a shard's only twin, or took the quorum from a fleet with a cap on disclosures. Neither is promised to go on.
 14. **The product, fixed since:** [machines that were rolled back wrote to their old log although their line was up](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up). Only the first was traced. The drill overlooked that until the fix, and no longer does.
 15. The new drill added a program under a name that it took for lost, though the catalog still had it. It now looks first.
-16. The simulator planned a source with no `start` that is accepted only with one. [It is drawn again](m4-the-simulators-excuses.md#the-second-reading).
+16. The simulator planned a source with no `start` that is accepted only with one. [The model now leaves out its unused rules](m4-the-simulators-excuses.md#the-third-reading).
 17. [A name is used again only with half of the open sites](p2-a-name-passed-to-another-program.md), and the only open one was silent. That is a cost of that fix, which the drill now allows.
 18. **The product, fixed:** [machines that went back to before their log was registered acknowledged a fact](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).
 19. **The product, open:** the guard against the plans of earlier builds suspends a program whose plan is right (seeds 627136, 627231, 2027038, 2027156 and 20027109). By reading, the other planner had left its local work at the depots, and the guard compares its waits only with those of a plan for the shards.
