@@ -239,6 +239,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A change of priority left the answering version in its old lane](a-change-of-priority-left-a-version-behind.md): only the newest run was moved.
 - [K28 and K29: two limits that stay, and one that went](k28-k29-limits-that-stay.md): each of the two would need facts that are gone, or would take an answer back.
 - [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
+- [V4: a call that was cut short did not say so](v4-a-call-cut-short-did-not-say-so.md): its 503 now says that it may have taken effect.
 - [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
 - [P2: a cut-off node served the earlier program of a name](p2-a-name-passed-to-another-program.md): a name is used again only once enough nodes know that it was given up.
 - [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.

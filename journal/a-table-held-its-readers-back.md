@@ -15,3 +15,8 @@
 **The tests.** `SlowPlanningTest` has one for each case, with two mutants.
 
 **What it cost.** Such a table is planned twice, or at worst three times, and under a wall clock it begins later than the earliest time that would have done.
+
+## Attempts to break it
+
+While the fence was lifted, we let one node alone pass the time, added a reader, and replaced one. Each time the table was planned again, and was right (`SlowPlanningTest`). By reading, the second fence asks the questions and the depots again, so W5 holds too.
+The last case is now marked as a known bug there.

@@ -23,3 +23,5 @@ They disclose only to the person who asks, on that person's account, as [securit
 It still had the old version's later answers disclosed. Every tally node knows the fence before the change is made, so its twins now go by that (`DisclosureLimits`): an answer that the node's own log would hold back is not disclosed either.
 When the fence is gone, those beyond the version's end are dropped. `OldVersionDisclosesTest` shows it, with two mutants.
 A blinded answer now takes its round trip to a depot after a fence, and not during it. One that was disclosed just before the fence went up can still go to the new version, but it was a final answer then.
+
+A second reader found nothing by reading, and ran no new case. The mutant of the replaced version, which now edits `DisclosureQueue`, has the same meaning and the same test.

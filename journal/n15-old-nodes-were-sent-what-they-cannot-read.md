@@ -20,3 +20,8 @@ We also upgraded a fleet of 08e68a77 on real processes, with such a program and 
 
 **What it cost.** Those changes wait for the end of an upgrade. An old tally node that has lost its disk has the depots replay their logs, or waits for its upgrade if facts have expired, and a write-off may wait for it too.
 A message that tells a version is up to 18 bytes longer, and the receipt for news one. Earlier builds of version 3 count as older ones.
+
+## Attempts to break it
+
+- **A new fleet met the guard.** The leader never hears its own build, so it dropped its reply to itself when a change had such a plan, and the change took another 200 ms. That is mended (`OlderBuildsTest`).
+- By reading, no old node holds changes up for ever. One that is removed or written off counts no more, and one that is dead or off counts for ten minutes.

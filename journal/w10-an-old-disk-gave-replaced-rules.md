@@ -25,3 +25,4 @@ We found three ways, and all are mended.
 
 A fourth was found later. A member that a spare had replaced, and that had not heard so, spoke for its site although the new pair had saved the fence. A site now counts only when all its nodes but one have replied, which includes one of any pair.
 That changes nothing for a site with no spare. `OldDiskRulesTest` shows it, with a mutant.
+A second reader checked the counting, and found no fault. It costs this: with no quorum, a starting node does not count a site that has both a spare and a member down.

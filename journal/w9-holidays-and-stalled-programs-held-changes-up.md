@@ -35,3 +35,5 @@ The test that enshrined the 503 was rightly replaced, and its successor still de
 
 Those three fixes were then attacked in turn. `HolidayFaultsTest` sends a site on holiday again and again, among facts, closes, power cuts, old disks of either member and losses of the catalog. In 150 seeds nothing later reached a subscriber while the catalog had the promise, and the feeds always went on afterwards. It has no spare, and no wrong clock.
 By reading, the note survives expiry, a second holiday, a departure during one, and a member with an empty disk.
+
+The bound on a stalled program was held against the answers of a fleet that did not stall, for six more programs: chains of waits, a count, a named depot, a multiple and a constant. It was never too low (`StalledProgramBoundTest`). The two cases with no bound are marked as known bugs there.

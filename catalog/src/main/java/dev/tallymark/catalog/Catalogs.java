@@ -30,6 +30,7 @@ public final class Catalogs {
   public static Catalog member(Host machine, Genesis genesis) {
     var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
     var builds = new Builds(machine.clock(), copy);
+    builds.noteCurrent(machine.name());
     Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);

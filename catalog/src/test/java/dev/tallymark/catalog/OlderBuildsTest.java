@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +99,25 @@ class OlderBuildsTest {
   void anOlderVoterIsNotSentSuchAPlanEither() {
     assertThat(new Proposal(1, 0, QUOTIENT).byOldRules()).isEmpty();
     assertThat(new Proposal(1, 0, USUAL).byOldRules()).isPresent();
+  }
+
+  /** Nobody tells the leader its own build, and it once dropped its replies to itself. */
+  @Test
+  void theLeaderDoesNotTakeItselfForAnOlderNode() {
+    upgrade.run();
+    cluster.commit(USUAL);
+    Machine<Catalog> leader = cluster.leader();
+    var proposals = new AtomicInteger();
+    cluster.world.network().tap(message -> {
+      if (message.topic() == Topic.CATALOG && Message.decode(message.body()) instanceof Message.Request request && request.proposal().isPresent()) {
+        proposals.incrementAndGet();
+      }
+    });
+    cluster.propose(leader, add("first", "t + 2h"));
+    int usual = proposals.getAndSet(0);
+
+    assertThat(cluster.propose(leader, QUOTIENT)).isEqualTo(Outcome.CHANGED);
+    assertThat(proposals).hasValue(usual);
   }
 
   /** It says its version and nothing else. */

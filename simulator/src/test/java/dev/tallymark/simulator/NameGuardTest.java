@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** A name passes to another program while a tally node is away. */
 class NameGuardTest {
+private static final List<String> DEPOT_NODES = List.of("d000-a", "d000-b", "d001-a", "d001-b");
+
+
   private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
   private final Deployment earlier = new Reviser(fleet, "t0").deploy("hit", hits("arrive"));
 
@@ -104,6 +107,73 @@ class NameGuardTest {
     assertThat(add("hit").uninformed()).containsExactly("t2", "d001-b");
   }
 
+  @Test
+  void aNameIsUsedAgainWhileEveryDepotIsOff() {
+    switchOffTheDepots();
+    remove();
+
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  @Test
+  void butNotIfATallyNodeIsAwayToo() {
+    switchOffTheDepots();
+    splitOff("t2");
+    remove();
+
+    assertThat(add("hit").uninformed()).contains("t2");
+  }
+
+  @Test
+  void whileTheDepotsAreClosedAheadALoneNodeServesUntilTheyReopen() {
+    closeAheadForAnHour();
+    switchOffTheDepots();
+    fleet.catalog.setDown(true);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    assertThat(servesAt("t2")).isTrue();
+
+    fleet.world.setWallMillis(fleet.world.wallMillis() + ScriptedFleet.HOUR);
+    assertThat(servesAt("t2")).isFalse();
+  }
+
+  @Test
+  void andSoTheNameWaitsForItEvenIfTheyAreOn() {
+    closeAheadForAnHour();
+    splitOff("t2");
+    remove();
+
+    assertThat(add("hit").uninformed()).containsExactly("t2");
+  }
+
+  /** Only the other tally nodes know, and they may as well be down. */
+  @Test
+  @KnownBug("the earlier program is served")
+  void aNodeOnAnOldDiskIsNotMisledByDepotsThatWereOff() {
+    fleet.world.run(20_000);
+    var old = fleet.tally("t2").disk().copy();
+    switchOffTheDepots();
+    remove();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    splitOff("t2", "d000-a", "d000-b", "d001-a", "d001-b");
+    fleet.tally("t2").restore(old);
+    fleet.tally("t2").start();
+    DEPOT_NODES.forEach(node -> fleet.member(node).start());
+    fleet.world.run(20_000);
+
+    assertThat(servesAt("t2")).as("the earlier program is served").isFalse();
+  }
+
+  private void closeAheadForAnHour() {
+    long end = fleet.world.wallMillis() + ScriptedFleet.HOUR;
+    List.of("d000", "d001").forEach(depot -> fleet.closeAhead(end, depot));
+    fleet.settle();
+  }
+
+  private void switchOffTheDepots() {
+    DEPOT_NODES.forEach(node -> fleet.member(node).crash());
+  }
+
   private void splitOff(String... nodes) {
     List<String> away = List.of(nodes);
     away.forEach(node -> fleet.catalog.setCutOff(node, true));
@@ -120,8 +190,7 @@ class NameGuardTest {
   }
 
   private Replacements.Added add(String name) {
-    List<Replacements.Added> outcome = beginToAdd(name);
-    fleet.settle();
+    List<Replacements.Added> outcome = beginToAdd(name); fleet.world.runUntil(() -> !outcome.isEmpty(), 10_000); fleet.settle();
     return outcome.getFirst();
   }
 

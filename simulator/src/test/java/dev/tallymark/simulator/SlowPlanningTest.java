@@ -132,6 +132,71 @@ class SlowPlanningTest {
     assertThat(ann.rowsAt("t1", program)).containsExactly("A v1");
   }
 
+  @Test
+  @KnownBug("the answers of another reader")
+  void andTheOtherReadersDoNotWaitForThatEither() {
+    Deployment program = deployTwoReaders();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    beginTable(false);
+    fleet.world.run(20_000);
+    fleet.scan("A", "d000", ScriptedFleet.HOUR + 1, "arrive");
+    fleet.world.run(1_000);
+    free.run();
+    fleet.world.runUntil(() -> fences() > 0, 5_000);
+    var _ = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    fleet.world.run(5_000);
+    fleet.scan("B", "d000", ScriptedFleet.HOUR + 2, "arrive");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", program)).as("the answers of another reader").hasSize(2);
+  }
+
+  /** The time was chosen behind the first fence, and only the other node has passed it since. */
+  @Test
+  void aProgressThatOneNodeGaveWhileTheFenceWasLiftedPutsTheTableOff() {
+    Deployment program = deployTwoReaders();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    List<ReplaceOutcome> outcome = beginTable(false);
+    fleet.world.run(20_000);
+    var _ = fleet.world.network().cut(List.of("t0"), List.of("t1", "d000-a", "d000-b"));
+    fleet.close(2 * ScriptedFleet.HOUR, "d000");
+    fleet.settle();
+    assertThat(ann.progressAt("t1", program)).isEqualTo(2 * ScriptedFleet.HOUR);
+    fleet.world.network().heal();
+    free.run();
+
+    assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(2 * ScriptedFleet.HOUR, "p", "slow"));
+  }
+
+  @Test
+  void aReaderThatIsAddedWhileTheFenceIsLiftedGetsTheTableToo() {
+    Deployment program = deployTwoReaders();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    List<ReplaceOutcome> outcome = beginTable(false);
+    fleet.world.run(20_000);
+    ann.deploy("third", program.source());
+    free.run();
+
+    assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR, "p", "slow", "third"));
+  }
+
+  @Test
+  void aReaderThatIsReplacedWhileTheFenceIsLiftedKeepsItsNewRules() {
+    Deployment program = deployTwoReaders();
+    Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
+    List<ReplaceOutcome> outcome = beginTable(false);
+    fleet.world.run(20_000);
+    String departures = program.source().replace("arrive", "depart");
+    assertThat(new Reviser(fleet, "t1").replace(program, departures, ScriptedFleet.HOUR)).isInstanceOf(ReplaceOutcome.Done.class);
+    free.run();
+
+    assertThat(ann.finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.scan("A", "d000", 2 * ScriptedFleet.HOUR, "arrive");
+    fleet.scan("B", "d000", 2 * ScriptedFleet.HOUR, "depart");
+    fleet.settle();
+    assertThat(ann.rowsAt("t1", program)).containsExactly("B v3");
+  }
+
   private Deployment deployTwoReaders() {
     String reads = Reviser.hits("arrive").replace("}.", ", depot: d}, !region(d, \"none\").");
     Deployment program = ann.deploy("p", reads);

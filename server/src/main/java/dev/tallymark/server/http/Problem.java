@@ -37,6 +37,10 @@ public final class Problem extends RuntimeException {
         503, "This node cannot serve now: " + reason + ". Try again, here or at another node.");
   }
 
+  static Problem cutShort(String reason) {
+    return unavailable(reason + ". The call may or may not have taken effect");
+  }
+
   static Problem noQuorum() {
     return new Problem(
         503,

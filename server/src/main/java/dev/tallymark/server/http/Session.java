@@ -1,4 +1,5 @@
 package dev.tallymark.server.http;
+import io.vertx.core.http.HttpMethod;
 
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Catalog;
@@ -33,7 +34,7 @@ final class Session<R> {
             .caller()
             .map(caller -> new Machines<>(new CallerCatalog(own.catalog(), caller), own.role()))
             .orElse(own);
-    exchange.whenFinished(life.whenEnded(() -> exchange.later(() -> exchange.refuse(gone()))));
+    exchange.whenFinished(life.whenEnded(() -> exchange.later(() -> exchange.refuse(cutShort()))));
   }
 
   Exchange exchange() {
@@ -44,7 +45,7 @@ final class Session<R> {
     var answer = new ArrayList<T>(1);
     life.enter(() -> answer.add(question.apply(machines)));
     if (answer.isEmpty()) {
-      throw gone();
+      throw cutShort();
     }
     return answer.getFirst();
   }
@@ -72,6 +73,11 @@ final class Session<R> {
     if (ask(it -> health.apply(it.role())) instanceof Health.NotServing(var reason)) {
       throw Problem.unavailable(reason);
     }
+  }
+
+  /** The machines may have made a change before they were dropped. */
+  private Problem cutShort() {
+    return exchange.request().method().equals(HttpMethod.GET) ? gone() : Problem.cutShort(supervisor.whyNot());
   }
 
   private Problem gone() {

@@ -553,7 +553,7 @@ class ApiTest {
     until(() -> appends.size() == 1);
     failDisk();
     assertThat(head(reply)).contains("503", "Retry-After", Problem.CONTENT_TYPE);
-    assertThat(reply.readLine()).contains("no space");
+    assertThat(reply.readLine()).contains("no space", "may or may not have taken effect");
   }
 
   @Test

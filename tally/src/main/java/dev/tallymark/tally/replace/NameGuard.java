@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * <p>A name is used again only once its removal is on the disk of every tally node, or else of all
  * the open sites but a few. A node with no quorum goes by its own copy only when more than those
  * few have just replied, and none has seen the program removed. So no tally node is needed for the
- * first, and in a small fleet any one site will do for the second.
+ * first, and in a small fleet any one site will do for the second. While nearly all depots are
+ * closed ahead, and may be off, the first needs every tally node and the second needs nobody.
  */
 final class NameGuard {
   private static final long ROUND_MILLIS = 100;
@@ -35,6 +36,9 @@ final class NameGuard {
   /** With fewer, there is no quorum without each of them. */
   private static final int VOTERS_TO_SPARE_ONE = 3;
 
+  /** The clock of the node that uses a name again may be a little ahead. */
+  private static final long CLOCK_MARGIN_MILLIS = 300_000;
+
   private record Check(Deployment program, Consumer<Boolean> done) {}
 
   private final Host host;
@@ -43,6 +47,8 @@ final class NameGuard {
 
   /** It goes by the founding, so that all copies of the catalog agree on it. */
   private final int exceptions;
+
+  private final List<String> foundingDepots;
 
   /** The tally nodes that are always waited for, and so need ask nobody. */
   private final List<String> indispensable;
@@ -57,7 +63,8 @@ final class NameGuard {
     this.host = host;
     this.catalog = catalog;
     this.witnesses = witnesses;
-    exceptions = founding.sites().size() / SITES_FOR_EACH_EXCEPTION;
+    foundingDepots = List.copyOf(founding.sites().keySet());
+    exceptions = foundingDepots.size() / SITES_FOR_EACH_EXCEPTION;
     indispensable =
         founding.tallies().size() < VOTERS_TO_SPARE_ONE ? founding.tallies() : List.of();
   }
@@ -75,21 +82,23 @@ final class NameGuard {
     }
     var saved = new TreeMap<String, Long>();
     List<String> nodes = Stream.concat(fleet.tallies().stream(), nodesOfSites(fleet)).toList();
+    var silent = new HashSet<>(nodes);
     witnesses.poll(
         nodes,
         false,
         ROUND_MILLIS,
         SAVE_PATIENCE_MILLIS,
         (from, report) -> {
-          if (report.version() >= version) {
+          silent.remove(from);
+if (report.version() >= version) {
             saved.putIfAbsent(from, report.version());
           }
           return saved.containsKey(from);
         },
         () -> areEnough(saved.keySet(), fleet),
-        enough -> {
-          if (enough) {
-            savedThrough =
+        inTime -> {
+boolean enough = inTime || lackOnlySilentSites(saved.keySet(), silent, fleet);
+if (enough) { savedThrough =
                 Math.max(savedThrough, saved.values().stream().reduce(fleet.version(), Math::min));
           }
           done.accept(
@@ -100,7 +109,7 @@ final class NameGuard {
   }
 
   /**
-   * Half of the sites are needed in any case, for a tally node that goes back to an old disk (see
+   * Half of the sites are waited for in any case, for a tally node that goes back to an old disk (see
    * {@link Witnesses}). A spare counts too, since it may believe that it is still a member.
    */
   private boolean areEnough(Set<String> saved, Fleet fleet) {
@@ -108,7 +117,25 @@ final class NameGuard {
     long lacking = open.stream().filter(site -> !saved.containsAll(site.nodes())).count();
     return Witnesses.isHalf(open, saved)
         && saved.containsAll(indispensable)
-        && (saved.containsAll(fleet.tallies()) || lacking < sitesToAsk(open));
+        && (saved.containsAll(fleet.tallies()) || (lacking < sitesToAsk(open) && !mayDepotsBeOff(fleet, host.clock().wallMillis())));
+  }
+
+  /** Depots that are switched off do not keep an analyst from using a name. */
+  private static boolean lackOnlySilentSites(Set<String> saved, Set<String> silent, Fleet fleet) {
+    var excused = new HashSet<>(silent);
+    excused.addAll(saved);
+    return saved.containsAll(fleet.tallies()) && Witnesses.isHalf(Witnesses.openSites(fleet), excused);
+  }
+
+  /**
+   * Whether too few depots to ask will have reopened by then. If a copy of the catalog says so, all
+   * later copies do, since no close goes back.
+   */
+  private boolean mayDepotsBeOff(Fleet fleet, long wallMillis) {
+    return foundingDepots.stream()
+            .filter(depot -> fleet.sites().get(depot) instanceof Site site && site.isOpen() && !site.isClosedAheadOf(wallMillis))
+            .count()
+        <= exceptions;
   }
 
   /**
@@ -116,7 +143,7 @@ final class NameGuard {
    * added under this one's name before the call.
    */
   void check(Deployment program, Consumer<Boolean> done) {
-    if (indispensable.contains(host.name())) {
+    if (indispensable.contains(host.name()) || mayDepotsBeOff(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS)) {
       done.accept(!witnesses.haveSeenRemoved(program.origin()));
       return;
     }

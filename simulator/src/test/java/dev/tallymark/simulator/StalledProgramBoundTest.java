@@ -1,0 +1,111 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.hits;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A program cannot give again what it may have given before a restart, and one depot has closed for
+ * ever. It may be replaced only above all of that (K27).
+ */
+class StalledProgramBoundTest {
+  private static final String OUTPUT = ".decl out(parcel: symbol) .output out ";
+
+  /** Another fleet, in which nothing stalls, shows how far a subscriber can have come. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        .decl due(parcel: symbol, depot: symbol, at: time)
+        due(p, d, t + 1h) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 1h }.
+        out(p) :- due(p, d, t), !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 2h }.
+        """,
+        """
+        .decl quiet(parcel: symbol, depot: symbol, at: time)
+        quiet(p, d, t) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 3h }.
+        out(p) :- scan{parcel: p, depot: d, at: t}, !{ quiet(p, d, u), t < u, u <= t + 2h }.
+        """,
+        "out(p) :- scan{parcel: p, depot: d, at: t}, n = count : { scan{depot: d, at: u}, t <= u, u < t + 4h }, n < 5.",
+        "out(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, depot: \"d001\", at: u}, t < u, u <= t + 7h }.",
+        "out(p) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= 2 * t }.",
+        "out(p) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= 90h }."
+      })
+  void noReplacementBeginsBelowAnAnswerThatItCouldHaveGiven(String rules) {
+    var running = ScriptedFleet.blinded(2, 2, 1);
+    Deployment program = running.deploy("p", OUTPUT + rules);
+    scanAndLeave(running);
+    long reached =
+        running.events("t0", program, Optional.empty()).stream()
+            .filter(Tally.Answer.class::isInstance)
+            .mapToLong(event -> ((Tally.Answer) event).stamp())
+            .max()
+            .orElseThrow();
+
+    assertThat(reached).isGreaterThan(5 * HOUR);
+    assertThat(replaceStalled(OUTPUT + rules, reached - 1)).isEqualTo(new ReplaceOutcome.Unsure());
+  }
+
+  @Test
+  @KnownBug("the stalled program is replaced")
+  void oneWhoseWaitTheRulesDoNotBoundIsReplaced() {
+    String rules =
+        "out(p) :- scan{parcel: p, depot: d, at: t, status: s}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + strlen(s) * 1h }.";
+
+    assertThat(replaceStalled(OUTPUT + rules, 1_000 * HOUR))
+        .as("the stalled program is replaced")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("the stalled program is replaced")
+  void oneBesideASiteThatIsWrittenOffIsReplaced() {
+    var fleet = ScriptedFleet.blinded(2, 2, 1);
+    Deployment program = fleet.deploy("p", hits("arrive"));
+    var _ = fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(30_000);
+    restart(fleet);
+
+    assertThat(new Reviser(fleet, "t0").replace(program, hits("depart"), 1_000 * HOUR))
+        .as("the stalled program is replaced")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private static ReplaceOutcome replaceStalled(String source, long at) {
+    var fleet = ScriptedFleet.blinded(2, 2, 1);
+    Deployment program = fleet.deploy("p", source);
+    var _ = fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
+    scanAndLeave(fleet);
+    restart(fleet);
+    return new Reviser(fleet, "t0").replace(program, source + "// again", at);
+  }
+
+  private static void scanAndLeave(ScriptedFleet fleet) {
+    fleet.scan("A", "d001", 4 * HOUR, "arrive");
+    fleet.scans(List.of("A", "B"), "d001", 5 * HOUR, "arrive");
+    fleet.close(Time.FOR_EVER, "d001");
+    fleet.close(2 * HOUR, "d000");
+    fleet.settle();
+  }
+
+  private static void restart(ScriptedFleet fleet) {
+    fleet.tally("t1").crash();
+    fleet.tally("t1").start();
+    fleet.world.run(30_000);
+  }
+}
