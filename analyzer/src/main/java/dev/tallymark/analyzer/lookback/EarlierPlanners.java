@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Tells the runs that the planners of earlier builds could get wrong. */
@@ -37,7 +38,8 @@ public final class EarlierPlanners {
    */
   public static boolean mayHaveErred(Program written, Analysis analysis, StartPoint startPoint) {
     boolean isCut = startPoint.start() != Time.NEVER || startPoint.scope().until() != Time.FOR_EVER;
-    return written.rules().stream().anyMatch(EarlierPlanners::hasUnusualTimes)
+    return written.rules().stream()
+            .anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::mayHaveNoValue))
         || (isCut && !ExactStamps.holdFor(analysis));
   }
 
@@ -56,12 +58,20 @@ public final class EarlierPlanners {
       return false;
     }
     return (scope.until() != Time.FOR_EVER && mayEndWrongly(analysis))
-        || (written.rules().stream().anyMatch(EarlierPlanners::hasUnusualTimes)
+        || (written.rules().stream()
+                .anyMatch(rule -> hasUnusualTimes(rule, EarlierPlanners::isPartialNumber))
             && Analyzer.analyzeGuarded(RestrictedProgram.of(analysis, startPoint).program())
                 .then(restricted -> Planner.plan(restricted, layout))
                 .value()
                 .filter(own -> lacksAWaitOf(own, stored))
                 .isPresent());
+  }
+
+  /** Whether the stored plan has each table and each wait of this build's plan for the same run. */
+  public static boolean waitsAsLong(Plan stored, Plan own) {
+    List<String> names = tablesOf(stored).map(table -> table.relation().name()).toList();
+    return tablesOf(own).allMatch(table -> names.contains(table.relation().name()))
+        && !lacksAWaitOf(own, stored);
   }
 
   private static boolean hasGuards(Plan plan, StartPoint startPoint) {
@@ -142,7 +152,7 @@ public final class EarlierPlanners {
         + times.stream().map(Printer::print).sorted().toList();
   }
 
-  private static boolean hasUnusualTimes(Rule rule) {
+  private static boolean hasUnusualTimes(Rule rule, Predicate<Term> isUnusual) {
     var literals = new ArrayList<>(rule.body());
     Literals.points(rule.body()).forEach(point -> literals.addAll(point.body()));
     var terms = new ArrayList<Term>(rule.head().arguments());
@@ -164,7 +174,11 @@ public final class EarlierPlanners {
         aggregate.target().ifPresent(terms::add);
       }
     }
-    return terms.stream().anyMatch(EarlierPlanners::mayHaveNoValue);
+    return terms.stream().anyMatch(isUnusual);
+  }
+
+  private static boolean isPartialNumber(Term term) {
+    return Linear.isInteger(term.type()) && mayHaveNoValue(term);
   }
 
   private static boolean mayHaveNoValue(Term term) {
