@@ -1,5 +1,4 @@
 package dev.tallymark.catalog;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A depot's node still runs a build of version 2, while the tally nodes are upgraded. */
@@ -108,11 +108,17 @@ class OlderBuildsTest {
     cluster.commit(USUAL);
     Machine<Catalog> leader = cluster.leader();
     var proposals = new AtomicInteger();
-    cluster.world.network().tap(message -> {
-      if (message.topic() == Topic.CATALOG && Message.decode(message.body()) instanceof Message.Request request && request.proposal().isPresent()) {
-        proposals.incrementAndGet();
-      }
-    });
+    cluster
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.CATALOG
+                  && Message.decode(message.body()) instanceof Message.Request request
+                  && request.proposal().isPresent()) {
+                proposals.incrementAndGet();
+              }
+            });
     cluster.propose(leader, add("first", "t + 2h"));
     int usual = proposals.getAndSet(0);
 

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A name passes to another program while a tally node is away. */
 class NameGuardTest {
-private static final List<String> DEPOT_NODES = List.of("d000-a", "d000-b", "d001-a", "d001-b");
-
+  private static final List<String> DEPOT_NODES = List.of("d000-a", "d000-b", "d001-a", "d001-b");
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
   private final Deployment earlier = new Reviser(fleet, "t0").deploy("hit", hits("arrive"));
@@ -190,7 +189,9 @@ private static final List<String> DEPOT_NODES = List.of("d000-a", "d000-b", "d00
   }
 
   private Replacements.Added add(String name) {
-    List<Replacements.Added> outcome = beginToAdd(name); fleet.world.runUntil(() -> !outcome.isEmpty(), 10_000); fleet.settle();
+    List<Replacements.Added> outcome = beginToAdd(name);
+    fleet.world.runUntil(() -> !outcome.isEmpty(), 10_000);
+    fleet.settle();
     return outcome.getFirst();
   }
 

@@ -177,7 +177,8 @@ class SlowPlanningTest {
     ann.deploy("third", program.source());
     free.run();
 
-    assertThat(ann.finish(outcome)).isEqualTo(Reviser.done(ScriptedFleet.HOUR, "p", "slow", "third"));
+    assertThat(ann.finish(outcome))
+        .isEqualTo(Reviser.done(ScriptedFleet.HOUR, "p", "slow", "third"));
   }
 
   @Test
@@ -187,7 +188,8 @@ class SlowPlanningTest {
     List<ReplaceOutcome> outcome = beginTable(false);
     fleet.world.run(20_000);
     String departures = program.source().replace("arrive", "depart");
-    assertThat(new Reviser(fleet, "t1").replace(program, departures, ScriptedFleet.HOUR)).isInstanceOf(ReplaceOutcome.Done.class);
+    assertThat(new Reviser(fleet, "t1").replace(program, departures, ScriptedFleet.HOUR))
+        .isInstanceOf(ReplaceOutcome.Done.class);
     free.run();
 
     assertThat(ann.finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);

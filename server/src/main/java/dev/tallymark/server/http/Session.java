@@ -1,11 +1,11 @@
 package dev.tallymark.server.http;
-import io.vertx.core.http.HttpMethod;
 
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.server.host.Life;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.Supervisor;
+import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -77,7 +77,9 @@ final class Session<R> {
 
   /** The machines may have made a change before they were dropped. */
   private Problem cutShort() {
-    return exchange.request().method().equals(HttpMethod.GET) ? gone() : Problem.cutShort(supervisor.whyNot());
+    return exchange.request().method().equals(HttpMethod.GET)
+        ? gone()
+        : Problem.cutShort(supervisor.whyNot());
   }
 
   private Problem gone() {

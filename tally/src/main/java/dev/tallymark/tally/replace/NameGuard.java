@@ -90,15 +90,16 @@ final class NameGuard {
         SAVE_PATIENCE_MILLIS,
         (from, report) -> {
           silent.remove(from);
-if (report.version() >= version) {
+          if (report.version() >= version) {
             saved.putIfAbsent(from, report.version());
           }
           return saved.containsKey(from);
         },
         () -> areEnough(saved.keySet(), fleet),
         inTime -> {
-boolean enough = inTime || lackOnlySilentSites(saved.keySet(), silent, fleet);
-if (enough) { savedThrough =
+          boolean enough = inTime || lackOnlySilentSites(saved.keySet(), silent, fleet);
+          if (enough) {
+            savedThrough =
                 Math.max(savedThrough, saved.values().stream().reduce(fleet.version(), Math::min));
           }
           done.accept(
@@ -109,22 +110,24 @@ if (enough) { savedThrough =
   }
 
   /**
-   * Half of the sites are waited for in any case, for a tally node that goes back to an old disk (see
-   * {@link Witnesses}). A spare counts too, since it may believe that it is still a member.
+   * Half of the sites are waited for in any case, for a tally node that goes back to an old disk
+   * (see {@link Witnesses}). A spare counts too, since it may believe that it is still a member.
    */
   private boolean areEnough(Set<String> saved, Fleet fleet) {
     List<Site> open = Witnesses.openSites(fleet);
     long lacking = open.stream().filter(site -> !saved.containsAll(site.nodes())).count();
     return Witnesses.isHalf(open, saved)
         && saved.containsAll(indispensable)
-        && (saved.containsAll(fleet.tallies()) || (lacking < sitesToAsk(open) && !mayDepotsBeOff(fleet, host.clock().wallMillis())));
+        && (saved.containsAll(fleet.tallies())
+            || (lacking < sitesToAsk(open) && !mayDepotsBeOff(fleet, host.clock().wallMillis())));
   }
 
   /** Depots that are switched off do not keep an analyst from using a name. */
   private static boolean lackOnlySilentSites(Set<String> saved, Set<String> silent, Fleet fleet) {
     var excused = new HashSet<>(silent);
     excused.addAll(saved);
-    return saved.containsAll(fleet.tallies()) && Witnesses.isHalf(Witnesses.openSites(fleet), excused);
+    return saved.containsAll(fleet.tallies())
+        && Witnesses.isHalf(Witnesses.openSites(fleet), excused);
   }
 
   /**
@@ -133,7 +136,11 @@ if (enough) { savedThrough =
    */
   private boolean mayDepotsBeOff(Fleet fleet, long wallMillis) {
     return foundingDepots.stream()
-            .filter(depot -> fleet.sites().get(depot) instanceof Site site && site.isOpen() && !site.isClosedAheadOf(wallMillis))
+            .filter(
+                depot ->
+                    fleet.sites().get(depot) instanceof Site site
+                        && site.isOpen()
+                        && !site.isClosedAheadOf(wallMillis))
             .count()
         <= exceptions;
   }
@@ -143,7 +150,8 @@ if (enough) { savedThrough =
    * added under this one's name before the call.
    */
   void check(Deployment program, Consumer<Boolean> done) {
-    if (indispensable.contains(host.name()) || mayDepotsBeOff(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS)) {
+    if (indispensable.contains(host.name())
+        || mayDepotsBeOff(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS)) {
       done.accept(!witnesses.haveSeenRemoved(program.origin()));
       return;
     }
