@@ -126,6 +126,7 @@ public final class Planner {
                 wait ->
                     wait instanceof Wait.Close close ? Stream.of(close.stream()) : Stream.empty())
             .toList();
+    boolean ticks = held.stream().anyMatch(relation -> relation.kind() instanceof Relation.Tick);
     return new Plan(
         program.schema(),
         stages,
@@ -134,7 +135,36 @@ public final class Planner {
             .filter(stream -> held.contains(stream) || awaited.contains(stream.name()))
             .map(Relation::name)
             .toList(),
-        held.stream().anyMatch(relation -> relation.kind() instanceof Relation.Tick));
+        ticks,
+        dependsOnEmptyGroups(stages, ticks));
+  }
+
+  /**
+   * A whole table with no rows stands for every depot, and a later stage must wait as long. And an
+   * earlier stage on the shards must say how far it has made the ticks of rows that wait for nobody.
+   */
+  private static boolean dependsOnEmptyGroups(List<Stage> stages, boolean ticks) {
+    boolean mayPassTicksOn = ticks && stages.size() > 2;
+    for (Stage stage : stages) {
+      for (Step step : stage.strata().stream().flatMap(List::stream).toList()) {
+        if (step instanceof Step.Decide decide
+            && decide.need().stream()
+                .anyMatch(
+                    wait ->
+                        wait instanceof Wait.Close close
+                            && (mayPassTicksOn
+                                ? close.mayNameNoDepot()
+                                : awaitsWholeTable(close, decide)))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean awaitsWholeTable(Wait.Close close, Step.Decide decide) {
+    return close.owners() instanceof Wait.Group group
+        && Wait.Group.isWholeTable(group.body(), decide.candidate().arguments()::contains);
   }
 
   /** A fleet has no files to read. */

@@ -25,7 +25,6 @@ final class OtherPlanner {
         plan.stages().stream()
             .map(s -> new Stage(s.tables(), s.strata(), s.sends().reversed(), s.stateless()))
             .toList();
-    var other = new Plan(schema, stages, plan.outputs(), plan.streams(), plan.ticks());
-    return CompiledProgram.of(source, other, own.lookBack()).orElseThrow();
+    return CompiledProgram.of(source, plan.with(stages), own.lookBack()).orElseThrow();
   }
 }

@@ -5,7 +5,10 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -90,10 +93,35 @@ class NeedlessWaitsTest {
 
   private static List<List<Object>> idlersBeside(int waitingRows, long closed) {
     var several = new ScriptedFleet(2, 2, 2);
-    Deployment program =
-        several.deploy(
-            "idle",
-            """
+    Deployment program = several.deploy("idle", idlers(waitingRows));
+    several.closeOneStream("dispatch", closed, "d000");
+    return several.answers("t0", program);
+  }
+
+  /** A stage of an earlier build, or what it has saved, does not say how far its ticks have come. */
+  @Test
+  void thePlanOfAnEarlierBuildCountsOnNoTickBeyondTheCloses() {
+    var several = new ScriptedFleet(2, 2, 2);
+    var source = new Source("idle", idlers(1));
+    Compiler.Compiled own =
+        Compiler.compile(ScriptedFleet.SCHEMA, source, new Layout.Fleet(2), StartPoint.BEGINNING)
+            .orElseThrow();
+    Plan plan = own.plan();
+    var earlier = new Plan(plan.schema(), plan.stages(), plan.outputs(), plan.streams(), true);
+    several.catalog.apply(
+        new Change.AddProgram("idle", idlers(1), 0, true)
+            .with(CompiledProgram.of(source, earlier, own.lookBack()).orElseThrow()));
+    Deployment program = requireNonNull(several.catalog.fleet().programs().get("idle"));
+
+    several.closeOneStream("dispatch", HOUR, "d000");
+    assertThat(several.answers("t0", program)).isEmpty();
+
+    several.closeOneStream("scan", HOUR, "d000");
+    assertThat(several.answers("t0", program)).hasSize(61).allMatch(row -> row.getLast().equals(3L));
+  }
+
+  private static String idlers(int waitingRows) {
+    return """
             .decl line(route: symbol, n: number)
             line("none", n) :- n = range(0, 3).
             line("r", n) :- n = range(0, %d).
@@ -103,9 +131,7 @@ class NeedlessWaitsTest {
             .decl idlers(minute: time, n: number) .output idlers
             idlers(w, k) :- w = range(0, 1200) * 1m, k = count : { idle("none", _, w) }.
             """
-                .formatted(waitingRows));
-    several.closeOneStream("dispatch", closed, "d000");
-    return several.answers("t0", program);
+                .formatted(waitingRows);
   }
 
   @Test

@@ -12,13 +12,30 @@ import java.util.List;
  *     sends only to later ones. In one process there is just one.
  * @param streams the names of the streams that it reads or waits for
  * @param ticks whether it reads a tick
+ * @param emptyGroups whether its stages must agree on what follows from a wait that names no depot.
+ *     Earlier builds take that otherwise. They do not know this field, so they do not run the plan.
  */
 public record Plan(
     Schema schema,
     List<Stage> stages,
     List<Relation> outputs,
     List<String> streams,
-    boolean ticks) {
+    boolean ticks,
+    boolean emptyGroups) {
+
+  public Plan(
+      Schema schema,
+      List<Stage> stages,
+      List<Relation> outputs,
+      List<String> streams,
+      boolean ticks) {
+    this(schema, stages, outputs, streams, ticks, false);
+  }
+
+  /** The same plan with other stages. */
+  public Plan with(List<Stage> otherStages) {
+    return new Plan(schema, otherStages, outputs, streams, ticks, emptyGroups);
+  }
 
   /**
    * The columns in which the shards' answers for an output hold tokens, in ascending order. A plan

@@ -17,7 +17,12 @@ public sealed interface Wait {
   List<Term> through();
 
   /** These depots have closed the stream through that time. */
-  record Close(String stream, Owners owners, List<Term> through) implements Wait {}
+  record Close(String stream, Owners owners, List<Term> through) implements Wait {
+    /** A group may be empty, and a name that is computed may have no value. */
+    public boolean mayNameNoDepot() {
+      return owners instanceof Group || owners instanceof One(Term.Call _);
+    }
+  }
 
   /** Every tick up to that time is known: some finite close has reached it, or none can follow. */
   record Ticks(List<Term> through) implements Wait {}

@@ -45,6 +45,7 @@ import java.util.stream.Stream;
  *
  * <p>A row whose wait names no depot needs no close at all. A plan that may have such rows goes on
  * beyond the limit, in steps, while its state is small. Later stages are told how far it has come.
+ * Earlier builds did not tell them, so a plan of theirs that passes ticks on keeps to the limit.
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
@@ -83,7 +84,9 @@ final class TickLimit {
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
     stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
     stepsBeyondCloses =
-        stepMillis != Time.FOR_EVER && closes.stream().anyMatch(TickLimit::mayNameNoDepot);
+        stepMillis != Time.FOR_EVER
+            && closes.stream().anyMatch(Wait.Close::mayNameNoDepot)
+            && (plan.emptyGroups() || !stepsAheadOfLaterStages);
     since = planned.program().since();
     long first = since == Time.NEVER ? 0 : since;
     firstTick = ticks.stream().mapToLong(tick -> tick.from().orElse(first)).min().orElse(first);
@@ -226,10 +229,6 @@ final class TickLimit {
     return closes.stream().anyMatch(TickLimit::variesByRow)
         || closes.stream().map(close -> List.of(close.stream(), close.owners())).distinct().count()
             > 1;
-  }
-
-  private static boolean mayNameNoDepot(Wait.Close close) {
-    return close.owners() instanceof Wait.Group || close.owners() instanceof Wait.One(Term.Call _);
   }
 
   private static boolean variesByRow(Wait.Close close) {
