@@ -41,3 +41,18 @@ With `on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 1h, 10m)`, a count of `on(_
 
 We ended that range at its last value, and the test passed. But rows then have earlier stamps than in a plan that is stored already. We resumed such a plan from a progress between the two stamps, and a count was lost: the old plan had not given it, and the new one took it for given.
 A replacement would lose it in the same way. A safe fix must tell which rules of inference each stored run was planned by, and hand rows over between them. A delay is the lesser fault, so we took the change back, and the test is marked `@KnownBug`.
+
+## Attempts to break it
+
+**A rolling upgrade gave false answers.** A tally node of an earlier build waits for nobody if a group is empty, and this build for every depot if that group is a whole table.
+So in a program that was added in the middle of an upgrade, an old node counted rows that a new one still held back. On real processes, with two nodes of commit 08e68a77 and an empty `region`, a count was final at 0 where it is 1.
+
+The ticks have the same weakness, which we found by reading. Commit 5acff63e makes no tick beyond the closes and does not say so, either while it runs or in what it has saved. A later stage of this build would count on those ticks.
+Commit 08e68a77 counts on every tick up to the horizon, so it must always be told.
+
+**Fix.** A plan that depends on either has the field `emptyGroups`. An old tally node cannot read it, so it plans that program again in its own way, and all nodes run that plan.
+Under a plan without the field, a stage that passes ticks on keeps to the old limit, and still tells the later ones how far it has come. `EarlierBuildsTest`, `TickLimitTest`, `NeedlessWaitsTest` and two mutants show it.
+
+**Cost.** Such a program starts again if it is added during an upgrade. It then keeps the longer waits until it is planned again, as does one that is deployed already.
+
+The two cases of `values.cases` that read `zone(d, _)` now expect a group. Their rows and their times are the same, so they are as strict.

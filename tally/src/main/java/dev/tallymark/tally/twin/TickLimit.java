@@ -45,7 +45,8 @@ import java.util.stream.Stream;
  *
  * <p>A row whose wait names no depot needs no close at all. A plan that may have such rows goes on
  * beyond the limit, in steps, while its state is small. Later stages are told how far it has come.
- * Earlier builds did not tell them, so a plan of theirs that passes ticks on keeps to the limit.
+ * Some earlier builds did not tell them, so a plan of theirs that passes ticks on keeps to the
+ * limit. It still tells them, since other earlier builds count on every tick up to the horizon.
  */
 final class TickLimit {
   private static final long MAX_BYTES_AHEAD = 16 << 20;
@@ -69,6 +70,7 @@ final class TickLimit {
   private final long firstTick;
 
   private final boolean stepsAheadOfLaterStages;
+  private final boolean mayWaitForNobody;
   private final boolean stepsBeyondCloses;
 
   TickLimit(Planned planned, Leash leash, Clock clock, BooleanSupplier closesByClock) {
@@ -83,10 +85,9 @@ final class TickLimit {
     List<Relation.Tick> ticks = inSteps ? ticksOf(plan) : List.of();
     long shortest = ticks.stream().mapToLong(Relation.Tick::period).min().orElse(Time.FOR_EVER);
     stepMillis = shortest > Time.FOR_EVER / TICKS_A_STEP ? Time.FOR_EVER : shortest * TICKS_A_STEP;
-    stepsBeyondCloses =
-        stepMillis != Time.FOR_EVER
-            && closes.stream().anyMatch(Wait.Close::mayNameNoDepot)
-            && (plan.emptyGroups() || !stepsAheadOfLaterStages);
+    mayWaitForNobody =
+        stepMillis != Time.FOR_EVER && closes.stream().anyMatch(Wait.Close::mayNameNoDepot);
+    stepsBeyondCloses = mayWaitForNobody && (plan.emptyGroups() || !stepsAheadOfLaterStages);
     since = planned.program().since();
     long first = since == Time.NEVER ? 0 : since;
     firstTick = ticks.stream().mapToLong(tick -> tick.from().orElse(first)).min().orElse(first);
@@ -178,7 +179,7 @@ final class TickLimit {
     if (sure >= wanted || (atRest && !awaitsTicks(engine, Math.min(wanted, finished.horizon())))) {
       long sent = Math.max(sure, wanted);
       boolean owesTicks =
-          stepsBeyondCloses
+          mayWaitForNobody
               && sent < finished.horizon()
               && (!atRest || awaitsTicks(engine, finished.horizon()));
       return owesTicks ? finished.withHorizon(sent) : finished;
