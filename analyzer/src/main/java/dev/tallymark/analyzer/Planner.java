@@ -141,7 +141,8 @@ public final class Planner {
 
   /**
    * A whole table with no rows stands for every depot, and a later stage must wait as long. And an
-   * earlier stage on the shards must say how far it has made the ticks of rows that wait for nobody.
+   * earlier stage on the shards must say how far it has made the ticks of rows that wait for
+   * nobody.
    */
   private static boolean dependsOnEmptyGroups(List<Stage> stages, boolean ticks) {
     boolean mayPassTicksOn = ticks && stages.size() > 2;

@@ -98,7 +98,9 @@ class NeedlessWaitsTest {
     return several.answers("t0", program);
   }
 
-  /** A stage of an earlier build, or what it has saved, does not say how far its ticks have come. */
+  /**
+   * A stage of an earlier build, or what it has saved, does not say how far its ticks have come.
+   */
   @Test
   void thePlanOfAnEarlierBuildCountsOnNoTickBeyondTheCloses() {
     var several = new ScriptedFleet(2, 2, 2);
@@ -117,7 +119,9 @@ class NeedlessWaitsTest {
     assertThat(several.answers("t0", program)).isEmpty();
 
     several.closeOneStream("scan", HOUR, "d000");
-    assertThat(several.answers("t0", program)).hasSize(61).allMatch(row -> row.getLast().equals(3L));
+    assertThat(several.answers("t0", program))
+        .hasSize(61)
+        .allMatch(row -> row.getLast().equals(3L));
   }
 
   private static String idlers(int waitingRows) {
@@ -131,7 +135,7 @@ class NeedlessWaitsTest {
             .decl idlers(minute: time, n: number) .output idlers
             idlers(w, k) :- w = range(0, 1200) * 1m, k = count : { idle("none", _, w) }.
             """
-                .formatted(waitingRows);
+        .formatted(waitingRows);
   }
 
   @Test

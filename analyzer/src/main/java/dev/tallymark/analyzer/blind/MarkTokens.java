@@ -92,7 +92,12 @@ final class MarkTokens {
 
   private static Plan with(Plan plan, List<Stage> stages, List<Relation> outputs) {
     return new Plan(
-        plan.schema(), List.copyOf(stages), List.copyOf(outputs), plan.streams(), plan.ticks(), plan.emptyGroups());
+        plan.schema(),
+        List.copyOf(stages),
+        List.copyOf(outputs),
+        plan.streams(),
+        plan.ticks(),
+        plan.emptyGroups());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {
