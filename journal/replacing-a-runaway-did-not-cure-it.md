@@ -7,7 +7,7 @@
 **Fix.** It now matches negations and aggregates too. Both must be the same but for the names of their own variables, read relations with the same rules, and the old one must wait no longer.
 Where the mend is of another kind, only the old rules can tell which rows both derive. The reply warns of that, and [`handover=false`](w3-rows-were-given-up-after-eight-versions.md) gives those rows up.
 
-**Tests.** `ReplacedRunawayTest`, `NarrowerRulesTest` and their mutants. Some 900 random chains of two to four versions, with changed numbers, added conditions and dropped rules, gave no wrong row, and lost none that the replies did not warn of.
+**Tests.** `ReplacedRunawayTest`, `NarrowerRulesTest`, `NarrowerWaitingRulesTest` and their mutants. Some 900 random chains of two to four versions, with changed numbers, added conditions and dropped rules, gave no wrong row, and lost none that the replies did not warn of.
 
 **Cost.** None.
 

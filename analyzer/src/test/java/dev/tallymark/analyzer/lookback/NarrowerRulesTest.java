@@ -2,45 +2,45 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.explain.Analyzed;
-import org.junit.jupiter.api.Test;
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Rules count as narrower only if the old ones derive each of their rows, and no later. */
 class NarrowerRulesTest {
-  private static final String SCAN = "o(p) :- scan{parcel: p, at: t, due: x, depot: d, route: r}, ";
-  private static final String UNSEEN = "!{ scan{parcel: p, at: u}, t < u, u <= t + 2h }";
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema", ".stream s(parcel: symbol, depot: symbol owner, at: time clock)"))
+          .orElseThrow();
 
-  @Test
-  void conditionsMayBeAddedBesideAPoint() {
-    for (String point :
-        new String[] {
-          UNSEEN,
-          "count : { scan{parcel: p, at: u}, t < u, u <= t + 2h } >= 2",
-          "n = max u : { scan{parcel: p, at: u}, u <= t + 2h }, n > x",
-          "!{ route_stop(r, e), scan{parcel: p, depot: e, at: u}, t < u, u <= t + 2h }"
-        }) {
-      assertThat(narrows(SCAN + point + ".", SCAN + "d != \"hub\", " + point + "."))
-          .as(point)
-          .isTrue();
-    }
+  /** The first rules are narrower than the second, and not the other way round. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          s(p, _, u), t < u, u <= t + 9h               | s(q, _, u), t < u, u <= t + 9h
+          s(p, _, u), t < u, u <= t + 1h               | s(p, _, v), v > t, v < t + 9h
+          s(p, _, u), t < u, u < t + 9h                | s(p, _, u), t < u, u <= t + 9h
+          s(p, "d001", u), t < u                       | s(p, _, u), t < u
+          s(p, _, u), t < u, p != "a"                  | s(p, _, u), t < u
+          t > 5, !{ s(p, _, u), t < u, u <= t + 1h }   | t > 5
+          r(p, 3). r(p, 0) :- s(p, _, _). r(p, n + 1) :- r(p, n), n < 9 | r(p, 3). r(p, 0) :- s(p, _, _). r(p, n + 1) :- r(p, n)
+          r(p, 0). r(p, 0) :- s(p, "d001", _)          | r(p, 0). r(p, 0) :- s(p, "d001", _). r(p, 0) :- s(p, "d002", _)
+          """)
+  void addedConditionsAreSeen(String narrow, String wide) {
+    assertThat(new NarrowerRules(analysis(wide), analysis(narrow)).holdFor("o")).isTrue();
+    assertThat(new NarrowerRules(analysis(narrow), analysis(wide)).holdFor("o")).isFalse();
   }
 
-  @Test
-  void aPointMustBeTheSame() {
-    String old = SCAN + UNSEEN + ".";
-    assertThat(narrows(old, old.replace("2h", "1h"))).as("a shorter window").isFalse();
-    assertThat(narrows(old.replace("p, at: u", "q, at: u"), old)).as("a bound variable").isFalse();
-
-    String seen = ".decl seen(p: symbol, t: time) seen(p, t) :- scan{parcel: p, at: t%s}. ";
-    String unseen = SCAN + "!{ seen(p, u), t < u, u <= t + 2h }.";
-    assertThat(narrows(seen.formatted("") + unseen, seen.formatted(", status: \"out\"") + unseen))
-        .as("fewer witnesses")
-        .isFalse();
-  }
-
-  private static boolean narrows(String old, String next) {
-    String head = ".decl o(p: symbol) .output o ";
-    return new NarrowerRules(Analyzed.analysis(head + old), Analyzed.analysis(head + next))
-        .holdFor("o");
+  private static Analysis analysis(String more) {
+    String source =
+        ".decl r(p: symbol, n: number) .decl o(p: symbol, t: time) .output o"
+            + " o(p, t) :- s(p, _, t), %s.".formatted(more);
+    return Language.check(SCHEMA, new Source("p", source)).then(Analyzer::analyze).orElseThrow();
   }
 }
