@@ -240,6 +240,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K28 and K29: two limits that stay, and one that went](k28-k29-limits-that-stay.md): each of the two would need facts that are gone, or would take an answer back.
 - [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
 - [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
+- [P2: evidence outlived its program](p2-evidence-outlived-its-program.md): a lookup first reads the catalog.
 - [P2: a cut-off node served the earlier program of a name](p2-a-name-passed-to-another-program.md): a name is used again only once enough nodes know that it was given up.
 - [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.
 - [M3: Suspicions about versions, tables and promises](m3-versions.md)

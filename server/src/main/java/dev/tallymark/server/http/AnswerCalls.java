@@ -127,8 +127,12 @@ final class AnswerCalls {
     text.raw("\n");
   }
 
+  /** It first learns of every confirmed removal. With no quorum, it gives what it has. */
   void seal(Exchange exchange) {
-    seal(ProgramCalls.servingCritical(exchange, supervisor), exchange.path("id"), SEAL_TRIES);
+    Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done),
+        _ -> seal(session, exchange.path("id"), SEAL_TRIES));
   }
 
   private void seal(Session<Tally> session, String id, int tries) {

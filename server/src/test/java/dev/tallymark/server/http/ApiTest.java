@@ -668,6 +668,35 @@ class ApiTest {
   }
 
   @Test
+  void evidenceIsGoneOnceAnotherNodeHasConfirmedTheRemoval() throws Exception {
+    evidence.add(new Tally.Marks(List.of()));
+    catalogOf =
+        fleet ->
+            new Catalog() {
+              @Override
+              public Fleet current() {
+                return fleet;
+              }
+
+              @Override
+              public void watch(Consumer<Fleet> watcher) {}
+
+              @Override
+              public void propose(Change change, Consumer<Outcome> done) {
+                done.accept(Outcome.UNKNOWN);
+              }
+
+              @Override
+              public void refresh(Consumer<Boolean> done) {
+                evidence.addFirst(new Tally.Gone());
+                done.accept(true);
+              }
+            };
+    serveTally();
+    assertThat(head(call("GET /v1/seals/s", ""))).contains(" 410 ");
+  }
+
+  @Test
   void withNoQuorumNothingIsDescribedThatMayHaveChanged() throws Exception {
     serveTally();
     for (String path :
