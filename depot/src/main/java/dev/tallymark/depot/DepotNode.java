@@ -290,11 +290,7 @@ public final class DepotNode implements Depot {
     Optional<String> trouble() {
       return member
           .trouble()
-          .or(
-              () ->
-                  admitted()
-                      ? Optional.empty()
-                      : Optional.of(Member.NOT_ADMITTED));
+          .or(() -> admitted() ? Optional.empty() : Optional.of(Member.NOT_ADMITTED));
     }
 
     void catalogChanged() {

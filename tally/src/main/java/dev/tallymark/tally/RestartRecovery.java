@@ -400,7 +400,8 @@ final class RestartRecovery {
             roster,
             genesis.schema().streams().size(),
             ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER),
-            (stream, depot) -> closeOf(requireNonNull(byName.get(roster.names().get(depot))), stream));
+            (stream, depot) ->
+                closeOf(requireNonNull(byName.get(roster.names().get(depot))), stream));
     return new DepotLogs(closes, lengths, List.of(), ends);
   }
 

@@ -65,7 +65,8 @@ final class RestoreCheck {
       return;
     }
     if (!needsEveryTwin && self.awaitsAdmission()) {
-      // It can take no call yet. Its catalog may be as old as its log, and hide twins that know more.
+      // It can take no call yet. Its catalog may be as old as its log, and hide twins that know
+      // more.
       session.after(Session.RESEND_MILLIS, this::ask);
       return;
     }
