@@ -309,6 +309,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [R2: a new fleet refused programs for facts that it had never had](r2-a-new-fleet-refused-programs-for-expired-facts.md)
 - [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [Two twins erased their states to copy each other](two-twins-erased-their-states-to-copy-each-other.md)
 - [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)

@@ -20,3 +20,5 @@ Without a quorum, a call that would have changed nothing gets 503, and so does a
 We read every other call that changes the catalog: tokens, caps, retention, placement, membership and the schema. Each confirms only what the catalog has said.
 A draft's analysis and trial, which change nothing, still go by the node's own schema while it is cut off.
 A second reading of the resume and the change of priority, for races with a removal, a replacement and each other, found nothing.
+
+On real processes without a quorum, a resume, a change of priority, a repeated deploy and deletions of what did not exist each got 503. Three resumes that raced with a change of priority at another node each left both changes made.

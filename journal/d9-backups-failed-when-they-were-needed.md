@@ -39,3 +39,7 @@ A program whose first version still owed answers was recovered, and each version
 
 On real processes, each of these gave back every fact and answer: both members lost and restored from their spare; every disk of the fleet lost and restored from two backups, also with the site's newer than the catalog's, and from the site's alone;
 a backup restored beside a live partner, or into a spare, with power cuts as it started. `salvage` kept added columns, late facts and a carried fact, and sending its output to the same site stored nothing twice.
+
+Merges then ran with power cuts, lost messages and removals at random moments, also at two nodes at once. In the eleventh a revoked token came back.
+The node had looked for revocations in its copy, but its proposal read the catalog again first, and so counted as later than a revocation that came in between.
+Each step is now proposed on the version that was looked at, and is void if its subject has been removed since. `MergeRaceTest` and its mutant show it, and 42 more such runs passed.

@@ -10,3 +10,7 @@ Answers went on, but those two nodes never became whole, and the outbox was neve
 **Test.** `OldReceiversTest`.
 
 **Cost.** An offer of a copy has one more flag. If each twin refuses a different receiver, neither copies, since either choice would leave one receiver with no sender.
+
+**Attempts to break it.** We made each sender refuse a different twin of one shard. That [lost the shard's state](two-twins-erased-their-states-to-copy-each-other.md), and is mended.
+Then each sender refused a different shard, which takes four old disks at once. Answers went on, but those four nodes never became whole.
+That is open (`OldReceiversTest.sendersThatEachRefuseADifferentShardAreMended`). We wrote no fix: one outbox cannot be copied alone, since it belongs to its twin's state.

@@ -37,3 +37,10 @@ News of over 1 MiB to or from a depot is now only offered (`Offers`). The receiv
 
 With 9 MB of programs and 64 MiB of heap, each member was then refilled from the tally nodes and from its partner. But both ended when every tally node lost its disk: each held its old catalog, its offer of that, and the new one twice.
 A depot now withdraws its offers when it begins to fetch, and keeps a program that has not changed in place of the new copy. The same run then ended well.
+
+Slow pages showed two more faults, which `PagesUnderFaultsTest` has.
+
+- Voters on old disks wait 10 s for a newer copy at a depot. Thirty pages at 0.9 s each took longer, so they went on without thirty confirmed programs. The time in which a fetch is under way no longer counts, up to five minutes. Changes wait that much longer if a depot offers a copy and sends no page.
+- While the catalog kept changing, a depot that took 14 s for a page never caught up: the newer offers that it was made pushed out the one that it was fetching. Offers that nobody has fetched from now go first.
+
+Fourteen random series of 70 changes then ran with long histories, reused version numbers, storms, power cuts, and empty and old disks at depots. Each ended with the loss of every voter's disk. No copy ever differed, and no source was lost.

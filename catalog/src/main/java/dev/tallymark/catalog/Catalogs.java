@@ -37,7 +37,7 @@ public final class Catalogs {
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy, offers);
-    var survey = new Survey(host, copy, herald);
+    var survey = new Survey(host, copy, herald, fetch);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
             ? new Voter(host, copy, survey, herald, follower, builds)

@@ -77,6 +77,15 @@ final class Follower implements Catalog {
 
   @Override
   public void propose(Change change, Consumer<Outcome> done) {
+    propose(change, Proposal.subject(change).isPresent(), done);
+  }
+
+  /** For a change that was decided on this copy. It is void if its subject has been undone since. */
+  void proposeOnThisVersion(Change change, Consumer<Outcome> done) {
+    propose(change, false, done);
+  }
+
+  private void propose(Change change, boolean readsFirst, Consumer<Outcome> done) {
     if (Forms.bytes(change, Forms::writeChange).length > MAX_CHANGE_BYTES) {
       host.clock().after(0, () -> done.accept(Outcome.REFUSED));
       return;
@@ -98,7 +107,7 @@ final class Follower implements Catalog {
               CHANGE_MILLIS,
               done);
         };
-    if (Proposal.subject(change).isEmpty()) {
+    if (!readsFirst) {
       submit.run();
       return;
     }

@@ -1,4 +1,5 @@
 package dev.tallymark.catalog;
+import java.util.Comparator;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -28,6 +29,7 @@ final class Offers {
     private final long bytes;
     private final long madeAt = now();
     private long usedAt = madeAt;
+ private boolean wasFetchedFrom;
 
     Kept(long has, Delta news) {
       this.has = has;
@@ -70,9 +72,7 @@ final class Offers {
     if (made.bytes() <= LARGE_BYTES) {
       return new Message.News(made);
     }
-    if (isFull()) {
-      kept.removeIf(one -> now() - one.usedAt > FRESH_MILLIS);
-    }
+    makeRoom();
     if (isFull()) {
       return new Message.Offer(0, made.from(), made.to(), 0);
     }
@@ -90,8 +90,22 @@ final class Offers {
     for (Kept one : kept) {
       if (one.offer.name() == pull.name() && pull.number() < one.pages.size()) {
         one.usedAt = now();
-        var page = new Message.Page(pull.name(), pull.number(), one.pages.get(pull.number()));
+ one.wasFetchedFrom = true; var page = new Message.Page(pull.name(), pull.number(), one.pages.get(pull.number()));
         host.network().send(to, Topic.CATALOG, page.encode());
+      }
+    }
+  }
+
+  /** A node that fetches slowly is made newer offers meanwhile, which must not push its own out. */
+  private void makeRoom() {
+    List<Kept> idle =
+        kept.stream()
+            .filter(one -> now() - one.usedAt > FRESH_MILLIS)
+            .sorted(Comparator.comparing((Kept one) -> one.wasFetchedFrom).thenComparingLong(one -> one.usedAt))
+            .toList();
+    for (Kept one : idle) {
+      if (isFull()) {
+        kept.remove(one);
       }
     }
   }

@@ -25,11 +25,11 @@ final class RestoredBackup {
   private static final long RETRY_MILLIS = 200;
 
   private final Host host;
-  private final Catalog catalog;
+  private final Follower catalog;
   private final Fleet genesis;
   private final Fleet backup;
 
-  private RestoredBackup(Host host, Catalog catalog, Fleet genesis, Fleet backup) {
+  private RestoredBackup(Host host, Follower catalog, Fleet genesis, Fleet backup) {
     this.host = host;
     this.catalog = catalog;
     this.genesis = genesis;
@@ -37,7 +37,7 @@ final class RestoredBackup {
   }
 
   /** Before anything else is written to the disk. */
-  static void mergeIfAny(Host host, Copy copy, Catalog catalog) {
+  static void mergeIfAny(Host host, Copy copy, Follower catalog) {
     if (copy.version() > 0 && holdsOnlyTheCatalog(host.disk())) {
       host.disk()
           .write(new Batch().put(keyOf(copy.version()), Forms.bytes(copy.whole(), Delta::write)));
@@ -87,7 +87,7 @@ final class RestoredBackup {
       host.clock().after(0, () -> propose(lost, changes, next + 1));
       return;
     }
-    catalog.propose(
+    catalog.proposeOnThisVersion(
         changes.get(next),
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {

@@ -31,21 +31,26 @@ final class Survey {
   /** How long a node that has claimed a newer copy is waited for, unless the voters are blind. */
   private static final long PATIENCE_MILLIS = 10_000;
 
+  /** The time in which its pages are being fetched is not counted against that, up to this much. */
+  private static final long FETCH_PATIENCE_MILLIS = 300_000;
+
   private final Host host;
   private final Copy copy;
   private final Herald herald;
+  private final PageFetch fetch;
   private final Set<String> asked = new HashSet<>();
 
   /** The tally nodes that a newer copy names as removed, and the version of that copy. */
   private final Set<String> removed = new HashSet<>();
 
   private long removedBy;
+  private long fetchedMillis;
   private boolean takesAnyCopy;
   private PlanBodies plans = new PlanBodies();
   private OptionalLong doubtfulAfter = OptionalLong.empty();
 
-  Survey(Host host, Copy copy, Herald herald) {
-    this.host = host;
+  Survey(Host host, Copy copy, Herald herald, PageFetch fetch) {
+ this.fetch = fetch; this.host = host;
     this.copy = copy;
     this.herald = herald;
   }
@@ -60,6 +65,7 @@ final class Survey {
   void run(boolean blind, PlanBodies logged, Runnable done) {
     plans = logged;
     takesAnyCopy = blind;
+ fetchedMillis = 0;
     check(blind, 0, done);
   }
 
@@ -93,11 +99,14 @@ final class Survey {
         && !mayTallyHaveMore(blind)
         && (blind || waited < PATIENCE_MILLIS)) {
       List<String> ahead = holdersOf(newest);
-      if (waited < PATIENCE_MILLIS && waited + PULL_MILLIS >= PATIENCE_MILLIS) {
+      boolean fetching = fetch.isUnderWay() && fetchedMillis < FETCH_PATIENCE_MILLIS;
+      fetchedMillis += fetching ? PULL_MILLIS : 0;
+      long waitedNext = fetching ? waited : waited + PULL_MILLIS;
+      if (waited < PATIENCE_MILLIS && waitedNext >= PATIENCE_MILLIS) {
         LOG.warn("{} cannot fetch version {} of the catalog from {}", host.name(), newest, ahead);
       }
       pull(ahead.get(host.random().nextInt(ahead.size())));
-      host.clock().after(PULL_MILLIS, () -> check(blind, waited + PULL_MILLIS, done));
+      host.clock().after(PULL_MILLIS, () -> check(blind, waitedNext, done));
     } else if (blind && !halfOfTheSitesHeard()) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, 0, done));
     } else if (!talliesAgree()) {

@@ -25,6 +25,86 @@ class OldReceiversTest {
     putBackWhileAway("t2", "t3", "t1");
   }
 
+  @Test
+  void twinsThatAreEachRefusedByADifferentSenderKeepTheirState() {
+    putBackCrosswise("t0", "t1", "t2", "t3");
+    putBackCrosswise("t2", "t3", "t0", "t1");
+  }
+
+  /** Each old disk has all from one of the two senders, and lacks what the other has trimmed. */
+  private static void putBackCrosswise(String first, String second, String one, String other) {
+    var fleet = new ScriptedFleet(2, 4, 2);
+    Deployment losses = deployAndExpire(fleet);
+    fleet.world.network().cut(List.of(first), List.of(one));
+    fleet.world.network().cut(List.of(second), List.of(other));
+    fleet.scans(LongStream.range(0, 64).mapToObj(i -> "p" + i).toList(), "d000", START, "arrive");
+    fleet.close(START + 24 * HOUR + 100, "d000", "d001");
+    fleet.world.run(12_000);
+    FakeDisk.Copy oldFirst = fleet.tally(first).disk().copy();
+    FakeDisk.Copy oldSecond = fleet.tally(second).disk().copy();
+    fleet.world.network().heal();
+    fleet.world.run(20_000);
+    putBack(fleet, first, oldFirst);
+    putBack(fleet, second, oldSecond);
+    fleet.world.run(100_000);
+
+    fleet.close(START + 40 * HOUR, "d000", "d001");
+    fleet.settle();
+    assertThat(fleet.progressOf(first, losses)).as("the progress").isGreaterThanOrEqualTo(START + 40 * HOUR);
+    assertThat(fleet.answers(first, losses))
+        .containsExactly(List.of("d000", 0L, 1L), List.of("d000", START, 64L));
+    assertAllAreWhole(fleet);
+  }
+
+  @Test
+  @KnownBug("the nodes that are whole")
+  void sendersThatEachRefuseADifferentShardAreMended() {
+    var fleet = new ScriptedFleet(8, 8, 4);
+    Deployment losses = deployAndExpire(fleet);
+    fleet.world.network().cut(List.of("t6", "t7"), List.of("t0"));
+    fleet.world.network().cut(List.of("t4", "t5"), List.of("t1"));
+    for (int day = 0; day < 8; day++) {
+      for (int parcel = 0; parcel < 8; parcel++) {
+        fleet.scan(day + "-" + parcel, "d00" + parcel, START + day * 24 * HOUR, "arrive");
+      }
+    }
+    closeAll(fleet, START + 200 * HOUR);
+    fleet.world.run(12_000);
+    List<String> receivers = List.of("t4", "t5", "t6", "t7");
+    List<FakeDisk.Copy> old = receivers.stream().map(node -> fleet.tally(node).disk().copy()).toList();
+    fleet.world.network().heal();
+    fleet.world.run(20_000);
+    for (int i = 0; i < old.size(); i++) {
+      putBack(fleet, receivers.get(i), old.get(i));
+    }
+    fleet.world.run(100_000);
+
+    closeAll(fleet, START + 220 * HOUR);
+    fleet.settle();
+    assertThat(fleet.progressOf("t0", losses)).as("the progress").isGreaterThanOrEqualTo(START + 220 * HOUR);
+    assertAllAreWhole(fleet);
+  }
+
+  private static Deployment deployAndExpire(ScriptedFleet fleet) {
+    Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(240 * HOUR), OptionalLong.empty()));
+    fleet.scan("expired", "d000", 1, "arrive");
+    closeAll(fleet, START - 1);
+    fleet.world.run(40_000);
+    assertThat(fleet.catalog.fleet().isReplayable()).isFalse();
+    return losses;
+  }
+
+  private static void closeAll(ScriptedFleet fleet, long through) {
+    fleet.close(through, fleet.catalog.fleet().sites().keySet().toArray(String[]::new));
+  }
+
+  private static void assertAllAreWhole(ScriptedFleet fleet) {
+    assertThat(fleet.catalog.fleet().tallies())
+        .as("the nodes that are whole")
+        .allMatch(node -> fleet.tally(node).node().isWhole());
+  }
+
   private static void putBackWhileAway(String first, String second, String away) {
     var fleet = new ScriptedFleet(2, 4, 2);
     Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);

@@ -114,6 +114,23 @@ class WrongTimeTest {
   }
 
   @Test
+  void howeverManyNewerFactsCameBeforeTheFirstClose() {
+    retain(7 * DAY);
+    for (int batch = 0; batch < 40; batch++) {
+      String prefix = "P" + batch + "-";
+      fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> prefix + i).toList(), "d001", 20 * DAY, "arrive");
+    }
+    fleet.scan("oldest", "d001", 18 * DAY, "arrive");
+    fleet.close(21 * DAY, "d000", "d001", "d002");
+    fleet.world.run(30_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isEqualTo(Time.NEVER);
+
+    fleet.close(26 * DAY, "d000", "d001", "d002");
+    fleet.world.run(500);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThanOrEqualTo(18 * DAY);
+  }
+
+  @Test
   void theLastOpenDepotCannotExpireTheFactsOfThoseThatHaveLeft() {
     retain(7 * DAY);
     fleet.scan("P", "d002", 1, "arrive");

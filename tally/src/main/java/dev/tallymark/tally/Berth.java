@@ -221,6 +221,10 @@ final class Berth {
   }
 
   private void mend(Twin running) {
+    if (repair.isFillingALack()) {
+      search.restart(); // nothing is given up on the word of earlier offers
+      return;
+    }
     Lacks lacks = running.lacks();
     boolean nothingToCopy =
         search.hasHeard(twins()) && search.offers().values().stream().noneMatch(Berth::hasPrograms);
@@ -279,10 +283,20 @@ final class Berth {
 
   private void consider(String from, Note.Offer offer) {
     if (offer.summary().length > 0 && isWorthCopying(offer)) {
-      copyFrom(from);
+      if (mayCopyThisTwin(from, offer) && repair.fillALackFrom(from)) {
+        LOG.info("copying {} from {}, beside the twin's own state", shard, from);
+        search.restart();
+      } else {
+        copyFrom(from);
+      }
     } else if (twin == null && !unreadable && search.hasHeard(fleet.tallies())) {
       startIfDue();
     }
+  }
+
+  /** Whether both might erase what cannot be had again, each for the sake of the other's copy. */
+  private boolean mayCopyThisTwin(String lender, Note.Offer offer) {
+    return twin != null && twin.isSettled() && !offer.good() && twins().contains(lender) && !irreplaceable().isEmpty();
   }
 
   private boolean isWorthCopying(Note.Offer offer) {

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It does the same for a twin that refuses a receiver which the other twin serves. That receiver
  * would never be whole again, and this twin would never trim its outbox.
+ *
+ * <p>And it fetches what a twin lacks from one that is not good either. That one may be copying this
+ * twin at the same time, so neither may erase its state first.
  */
 final class TwinRepair {
   private static final Logger LOG = LoggerFactory.getLogger(TwinRepair.class);
@@ -53,6 +56,8 @@ final class TwinRepair {
   private long lastCopyAt;
   private OptionalLong refusingSince = OptionalLong.empty();
   private @Nullable Fetch fetch;
+  private boolean fillsALack;
+  private boolean lackedRoom;
 
   /** {@code whenStaged} is to put the copy in the twin's place. */
   TwinRepair(Host host, LaneShard shard, TwinStore store, Patience patience, Runnable whenStaged) {
@@ -131,12 +136,29 @@ final class TwinRepair {
     return now() - refusingSince.orElse(now()) >= Math.max(REFUSING_MILLIS, waitMillis);
   }
 
+  /** False if the disk had no room for the last such copy. */
+  boolean fillALackFrom(String lender) {
+    if (lackedRoom) {
+      lackedRoom = false;
+      return false;
+    }
+    stop();
+    fillsALack = true;
+    fetch = new Fetch(host, shard, lender, patience, new Stager());
+    return true;
+  }
+
+  boolean isFillingALack() {
+    return fillsALack;
+  }
+
   Optional<Fetch> fetch() {
     return Optional.ofNullable(fetch);
   }
 
   void stop() {
-    wanted = List.of();
+ fillsALack = false;
+ wanted = List.of();
     runElsewhere = List.of();
     if (fetch != null) {
       fetch.stop();
@@ -158,7 +180,8 @@ final class TwinRepair {
       // To install the copy takes as much again as it does to stage it.
       if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane())) {
         LOG.warn("the disk has no room for a copy of {}", shard);
-        lastCopyAt = now();
+ lackedRoom = fillsALack;
+ lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
         search.restart();
         refusingSince = OptionalLong.empty();
@@ -172,12 +195,17 @@ final class TwinRepair {
     @Override
     public void ended(boolean whole) {
       String lender = requireNonNull(fetch).lender();
+      // Two twins that copy each other would only change places, so one of them stays as it is.
+      boolean stays = fillsALack && store.isLent() && host.name().compareTo(lender) > 0;
+      fillsALack = false;
       fetch = null;
       wanted = List.of();
       refusingSince = OptionalLong.empty();
       search.restart();
-      if (whole) {
-        lastCopyAt = now();
+      if (stays) {
+ store.dropStaged();
+ } else if (whole) {
+ lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
         whenStaged.run();
       } else {
