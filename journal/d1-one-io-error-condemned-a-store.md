@@ -32,3 +32,5 @@ A tally node also gave up its store when no other answered at all, as when share
 
 **Why two tally nodes must wait.** Until the errors stop, the reads of two nodes with bad sectors fail exactly as those of two nodes whose errors will pass. In the second case the two stores may hold the only copies of a shard's state and of a confirmed change of the catalog.
 A rule that gave either up after some time would lose those whenever that node's errors pass later and the other's do not. So only the operator, who can look at the devices, may choose.
+
+A second reader found one more cost. A node asks the others at the addresses in its own `config/`. If all of them have moved since, none answers, and it keeps an unreadable store until it gets the new configuration or the operator moves the store away.

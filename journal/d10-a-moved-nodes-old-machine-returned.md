@@ -18,3 +18,5 @@ They stop when they reach any node that knows of the move, and they delete nothi
 **Attempts to break it.** Reading the greeting with TLS, a move back to the first machine and a reused data directory showed no fault. The case above is `MovesTest.norDoThoseOfTwoMembersThatWereMovedAtOnce`, a known bug.
 
 The argument was checked again, and stands for old machines that are cut off. Those that start with their line up now [ask the twins first](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).
+
+On real processes, both members and all three voters were moved in turn, and no fact or answer was lost. All five old machines were then started with their old configurations. Each answered 503, and the fleet went on.

@@ -19,3 +19,6 @@ The round of reports also put each step of expiry off by a tick or two, so that 
 
 That was not enough on a loaded machine. A depot still waited for a tick before it reported a close, and for another before it read the twins' answers. And its first question to the twins was mostly dropped, since its feed had not yet followed the very change that let the facts expire.
 All three waits are gone (`norDoesAnyOtherPartOfAStepOfExpiry`). What must be true before a fact expires has not changed.
+
+A second reader followed each of the quicker paths. All end in the same checks, made on the current catalog, before an entry is appended.
+A campaign with a retention of 30 s then lost no fact or answer through 17 faults: hung, full, empty, old and damaged disks, with power cuts.

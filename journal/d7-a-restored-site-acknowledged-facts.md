@@ -47,3 +47,5 @@ Members that have both just started now run the same check before they take a ca
 The members then meet twice, and by the second time one of them no longer counted as just started. The owner now remembers that the check is owed, at no further cost. `FreshImageTest` shows it.
 
 **Attempts to break it.** On real processes, three such returns with no mark, and a scanner that called every 10 ms, gave no 200. The newer disk then brought the site back.
+
+A second reader checked the mutant "a site goes on from old copies of its log". Its new test starts the site while the line is down, so only the feed's own check can stop it.

@@ -30,3 +30,5 @@ So only entries of the log are taken from them, and only where the chain of dige
 It costs one more reading of a damaged store, when an entry is first missed, with one file at a time outside the heap. Where the log ended is still believed only under a checksum.
 
 Four more pairs of bad bits and lost sectors, in table files and write-ahead logs, healed alone under load with the spare wiped. In three of them facts were expiring.
+
+On real processes, the end of every table file at both members was zeroed, cut off, or overwritten with noise. Each time the site mended by itself, with every fact.

@@ -11,3 +11,5 @@
 **Cost.** The first `up` of a build waits for its files to reach the disk.
 
 **Attempts to break it.** We read every other file that `up` writes. The JVM's options, the start scripts, the configuration and the keys all go through a synced rename. Only pid files do not, and they mean nothing after a power cut.
+
+The power was then cut at once after `up`, `add-depot`, `add-spare` and `add-tally`, on a file system that commits only when it is told to. Each time every node started and served.

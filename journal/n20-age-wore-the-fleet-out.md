@@ -44,3 +44,5 @@ Slow pages showed two more faults, which `PagesUnderFaultsTest` has.
 - While the catalog kept changing, a depot that took 14 s for a page never caught up: the newer offers that it was made pushed out the one that it was fetching. Offers that nobody has fetched from now go first.
 
 Fourteen random series of 70 changes then ran with long histories, reused version numbers, storms, power cuts, and empty and old disks at depots. Each ended with the loss of every voter's disk. No copy ever differed, and no source was lost.
+
+In a rolling upgrade on real processes, a new member was refilled by old nodes, and an old member caught up on 2 MB. Emptied voters then went on from one member of each build, with three restarts meanwhile.
