@@ -43,3 +43,4 @@ a backup restored beside a live partner, or into a spare, with power cuts as it 
 Merges then ran with power cuts, lost messages and removals at random moments, also at two nodes at once. In the eleventh a revoked token came back.
 The node had looked for revocations in its copy, but its proposal read the catalog again first, and so counted as later than a revocation that came in between.
 Each step is now proposed on the version that was looked at, and is void if its subject has been removed since. `MergeRaceTest` and its mutant show it, and 42 more such runs passed.
+The merge is quicker for it, and had ended before `CatalogBackupTest` interrupted it. That test now cuts the node off before the last step, and checks that it did.
