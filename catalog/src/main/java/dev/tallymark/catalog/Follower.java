@@ -80,7 +80,9 @@ final class Follower implements Catalog {
     propose(change, Proposal.subject(change).isPresent(), done);
   }
 
-  /** For a change that was decided on this copy. It is void if its subject has been undone since. */
+  /**
+   * For a change that was decided on this copy. It is void if its subject has been undone since.
+   */
   void proposeOnThisVersion(Change change, Consumer<Outcome> done) {
     propose(change, false, done);
   }

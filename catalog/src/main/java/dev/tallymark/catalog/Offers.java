@@ -1,9 +1,9 @@
 package dev.tallymark.catalog;
-import java.util.Comparator;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -29,7 +29,7 @@ final class Offers {
     private final long bytes;
     private final long madeAt = now();
     private long usedAt = madeAt;
- private boolean wasFetchedFrom;
+    private boolean wasFetchedFrom;
 
     Kept(long has, Delta news) {
       this.has = has;
@@ -90,7 +90,8 @@ final class Offers {
     for (Kept one : kept) {
       if (one.offer.name() == pull.name() && pull.number() < one.pages.size()) {
         one.usedAt = now();
- one.wasFetchedFrom = true; var page = new Message.Page(pull.name(), pull.number(), one.pages.get(pull.number()));
+        one.wasFetchedFrom = true;
+        var page = new Message.Page(pull.name(), pull.number(), one.pages.get(pull.number()));
         host.network().send(to, Topic.CATALOG, page.encode());
       }
     }
@@ -101,7 +102,9 @@ final class Offers {
     List<Kept> idle =
         kept.stream()
             .filter(one -> now() - one.usedAt > FRESH_MILLIS)
-            .sorted(Comparator.comparing((Kept one) -> one.wasFetchedFrom).thenComparingLong(one -> one.usedAt))
+            .sorted(
+                Comparator.comparing((Kept one) -> one.wasFetchedFrom)
+                    .thenComparingLong(one -> one.usedAt))
             .toList();
     for (Kept one : idle) {
       if (isFull()) {

@@ -50,7 +50,8 @@ final class Survey {
   private OptionalLong doubtfulAfter = OptionalLong.empty();
 
   Survey(Host host, Copy copy, Herald herald, PageFetch fetch) {
- this.fetch = fetch; this.host = host;
+    this.fetch = fetch;
+    this.host = host;
     this.copy = copy;
     this.herald = herald;
   }
@@ -65,7 +66,7 @@ final class Survey {
   void run(boolean blind, PlanBodies logged, Runnable done) {
     plans = logged;
     takesAnyCopy = blind;
- fetchedMillis = 0;
+    fetchedMillis = 0;
     check(blind, 0, done);
   }
 

@@ -28,19 +28,29 @@ class MergeRaceTest {
   void theMergeDoesNotIssueItAgain() {
     merging.restore(loseTheTokensButForABackup());
     merging.start();
-    assertThat(cluster.world.runUntil(() -> !other.node().current().tokens().isEmpty(), 20_000)).isTrue();
+    assertThat(cluster.world.runUntil(() -> !other.node().current().tokens().isEmpty(), 20_000))
+        .isTrue();
     String first = other.node().current().tokens().keySet().iterator().next();
     merging.powerCut();
     cluster.world.run(5_000);
 
     var hasLooked = new AtomicBoolean();
-    cluster.world.network().tap(message -> {
-      if (message.to().equals(merging.name()) && message.topic() == Topic.CATALOG
-          && Message.decode(message.body()) instanceof Message.Reply) {
-        hasLooked.set(true);
-      }
-    });
-    Runnable mend = cluster.world.network().lose(message -> hasLooked.get() && message.from().equals(merging.name()));
+    cluster
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.to().equals(merging.name())
+                  && message.topic() == Topic.CATALOG
+                  && Message.decode(message.body()) instanceof Message.Reply) {
+                hasLooked.set(true);
+              }
+            });
+    Runnable mend =
+        cluster
+            .world
+            .network()
+            .lose(message -> hasLooked.get() && message.from().equals(merging.name()));
     merging.start();
     assertThat(cluster.world.runUntil(hasLooked::get, 20_000)).isTrue();
     cluster.world.run(10);
@@ -56,7 +66,8 @@ class MergeRaceTest {
     cluster.world.run(2_000);
     Runnable mend = cluster.world.network().lose(message -> message.to().startsWith("d"));
     for (String hash : TOKENS) {
-      cluster.propose(merging, new Change.IssueToken(hash, Bearer.forEver("ann", new Grant.Analyst()), 0));
+      cluster.propose(
+          merging, new Change.IssueToken(hash, Bearer.forEver("ann", new Grant.Analyst()), 0));
     }
     var backup = new TreeMap<>(merging.disk().items());
     backup.keySet().removeIf(key -> !Space.CATALOG.has(key));

@@ -53,7 +53,7 @@ class PagesUnderFaultsTest {
       cluster.propose(cluster.tallies.getFirst(), add("small" + i));
       cluster.world.run(5_300);
     }
-     assertThat(depots.getLast().node().current().version()).isPositive();
+    assertThat(depots.getLast().node().current().version()).isPositive();
   }
 
   private void fillTheCatalog() {

@@ -1,5 +1,4 @@
 package dev.tallymark.simulator;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
@@ -14,6 +13,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,9 +124,17 @@ class CatalogBackupTest {
     // The node is cut off as it learns of its last step but one, before it can take the last.
     var isCutOff = new AtomicBoolean();
     long restored = fleet.catalogOf("t0").current().version();
-    fleet.catalogOf("t0").watch(now -> isCutOff.compareAndSet(false, now.version() > restored && now.programs().containsKey("late")));
+    fleet
+        .catalogOf("t0")
+        .watch(
+            now ->
+                isCutOff.compareAndSet(
+                    false, now.version() > restored && now.programs().containsKey("late")));
     Runnable mend =
-        fleet.world.network().lose(it -> isCutOff.get() && (it.from().equals("t0") || it.to().equals("t0")));
+        fleet
+            .world
+            .network()
+            .lose(it -> isCutOff.get() && (it.from().equals("t0") || it.to().equals("t0")));
     assertThat(fleet.world.runUntil(isCutOff::get, 30_000)).isTrue();
     if (byPowerCut) {
       fleet.tally("t0").powerCut();
@@ -135,7 +143,9 @@ class CatalogBackupTest {
     fleet.world.run(10_000);
     proposeAtT1(new Change.RemoveProgram(program("late").origin()));
     proposeAtT1(new Change.RevokeToken("only in the backup"));
-    assertThat(current().membership().gaps()).as("the merge").anyMatch(gap -> gap.undone().isPresent());
+    assertThat(current().membership().gaps())
+        .as("the merge")
+        .anyMatch(gap -> gap.undone().isPresent());
 
     mend.run();
     fleet.world.run(30_000);

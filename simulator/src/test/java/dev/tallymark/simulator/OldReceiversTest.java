@@ -50,7 +50,9 @@ class OldReceiversTest {
 
     fleet.close(START + 40 * HOUR, "d000", "d001");
     fleet.settle();
-    assertThat(fleet.progressOf(first, losses)).as("the progress").isGreaterThanOrEqualTo(START + 40 * HOUR);
+    assertThat(fleet.progressOf(first, losses))
+        .as("the progress")
+        .isGreaterThanOrEqualTo(START + 40 * HOUR);
     assertThat(fleet.answers(first, losses))
         .containsExactly(List.of("d000", 0L, 1L), List.of("d000", START, 64L));
     assertAllAreWhole(fleet);
@@ -71,7 +73,8 @@ class OldReceiversTest {
     closeAll(fleet, START + 200 * HOUR);
     fleet.world.run(12_000);
     List<String> receivers = List.of("t4", "t5", "t6", "t7");
-    List<FakeDisk.Copy> old = receivers.stream().map(node -> fleet.tally(node).disk().copy()).toList();
+    List<FakeDisk.Copy> old =
+        receivers.stream().map(node -> fleet.tally(node).disk().copy()).toList();
     fleet.world.network().heal();
     fleet.world.run(20_000);
     for (int i = 0; i < old.size(); i++) {
@@ -81,7 +84,9 @@ class OldReceiversTest {
 
     closeAll(fleet, START + 220 * HOUR);
     fleet.settle();
-    assertThat(fleet.progressOf("t0", losses)).as("the progress").isGreaterThanOrEqualTo(START + 220 * HOUR);
+    assertThat(fleet.progressOf("t0", losses))
+        .as("the progress")
+        .isGreaterThanOrEqualTo(START + 220 * HOUR);
     assertAllAreWhole(fleet);
   }
 

@@ -118,7 +118,8 @@ class WrongTimeTest {
     retain(7 * DAY);
     for (int batch = 0; batch < 40; batch++) {
       String prefix = "P" + batch + "-";
-      fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> prefix + i).toList(), "d001", 20 * DAY, "arrive");
+      fleet.scans(
+          IntStream.range(0, 1_000).mapToObj(i -> prefix + i).toList(), "d001", 20 * DAY, "arrive");
     }
     fleet.scan("oldest", "d001", 18 * DAY, "arrive");
     fleet.close(21 * DAY, "d000", "d001", "d002");

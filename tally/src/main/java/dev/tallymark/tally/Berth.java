@@ -296,7 +296,11 @@ final class Berth {
 
   /** Whether both might erase what cannot be had again, each for the sake of the other's copy. */
   private boolean mayCopyThisTwin(String lender, Note.Offer offer) {
-    return twin != null && twin.isSettled() && !offer.good() && twins().contains(lender) && !irreplaceable().isEmpty();
+    return twin != null
+        && twin.isSettled()
+        && !offer.good()
+        && twins().contains(lender)
+        && !irreplaceable().isEmpty();
   }
 
   private boolean isWorthCopying(Note.Offer offer) {

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>It does the same for a twin that refuses a receiver which the other twin serves. That receiver
  * would never be whole again, and this twin would never trim its outbox.
  *
- * <p>And it fetches what a twin lacks from one that is not good either. That one may be copying this
- * twin at the same time, so neither may erase its state first.
+ * <p>And it fetches what a twin lacks from one that is not good either. That one may be copying
+ * this twin at the same time, so neither may erase its state first.
  */
 final class TwinRepair {
   private static final Logger LOG = LoggerFactory.getLogger(TwinRepair.class);
@@ -157,8 +157,8 @@ final class TwinRepair {
   }
 
   void stop() {
- fillsALack = false;
- wanted = List.of();
+    fillsALack = false;
+    wanted = List.of();
     runElsewhere = List.of();
     if (fetch != null) {
       fetch.stop();
@@ -180,8 +180,8 @@ final class TwinRepair {
       // To install the copy takes as much again as it does to stage it.
       if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane())) {
         LOG.warn("the disk has no room for a copy of {}", shard);
- lackedRoom = fillsALack;
- lastCopyAt = now();
+        lackedRoom = fillsALack;
+        lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
         search.restart();
         refusingSince = OptionalLong.empty();
@@ -203,9 +203,9 @@ final class TwinRepair {
       refusingSince = OptionalLong.empty();
       search.restart();
       if (stays) {
- store.dropStaged();
- } else if (whole) {
- lastCopyAt = now();
+        store.dropStaged();
+      } else if (whole) {
+        lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
         whenStaged.run();
       } else {
