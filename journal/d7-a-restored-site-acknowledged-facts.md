@@ -55,3 +55,5 @@ Two scripted attempts broke the first fix for that, and each had a close confirm
 `FreshImageTest` has both, and they failed before.
 
 **Attempts to break it.** On real processes, three such returns with no mark, and a scanner that called every 10 ms, gave no 200. The newer disk then brought the site back.
+
+A second reader checked the mutant "a site goes on from old copies of its log". Its new test starts the site while the line is down, so only the feed's own check can stop it.
