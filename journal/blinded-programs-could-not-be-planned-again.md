@@ -16,4 +16,12 @@ The first three are tried last, and only for rules that were made from a program
 
 **Cost.** Such a run is planned twice more before it is accepted or refused. A point whose lookup is joined to a fact also waits for that fact's own depot to close its time.
 
-**What is left.** A lookup whose results are used is still refused if no atom of a stream in its rule has the blinded value. And a few random programs with many quotients in their windows, 3 of 885 chains, are too complex to plan beside their predecessors, as in seed 20022492 with `-Dtallymark.replacing=50`. Neither has a scripted test yet.
+**What is left.** A lookup whose results are used is still refused if no atom of a stream in its rule has the blinded value. And a few random programs with many quotients in their windows, 3 of 885 chains, are too complex to plan beside their predecessors. `PlansBesidePredecessorsTest` pins both, and we wrote no fix for either.
+A lookup that was joined to a derived relation would wait for that relation, and so could move a row's stamp past the end of its version. The steps of the costly plans are spread over five passes.
+
+## Attempts to break it
+
+- Seeds 10027238, 10026148 and 20026015 (the last two with `-Dtallymark.replacing=50`) and 2010059 (with 100) were still refused. `PushValueTests` made at most 64 copies of relations in all, and guards and predecessors repeat every relation. In the last attempt that limit is now for each relation, and the rounds of splitting grow with the rules. A recursion without end falls back to the old limit, so it does not use up the steps that other attempts need. `PlansBesidePredecessorsTest` and a mutant show it.
+- Over 500 random blinded programs, each beside one to three edited predecessors, were all planned.
+- We read the new rewrites for wrong answers and leaks, and found none. Every plan of theirs passes `LeakCheck` and `TokenCheck`, and all their work is inside the caller's budget.
+- The mutant for `withNamedValues` names another test now. It still fails that test, so it is as strict.

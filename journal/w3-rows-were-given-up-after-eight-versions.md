@@ -15,3 +15,8 @@ An earlier build cannot read a version that was made with `handover=false`.
 
 **What is left.** Once the facts of such a version have expired, no new run can be planned beside it. If one of its rows is still open, that refusal is right: whether the new rules derive the row depends on facts that are gone.
 If none is open the refusal is needless, but only the engines of the running plan know that, and a suspended one has lost them. We did not build a way to ask them. `OwedRowsTest` pins it as a known bug.
+
+## Attempts to break it
+
+Long chains of blinded programs ran into [a fixed limit of the planner](blinded-programs-could-not-be-planned-again.md#attempts-to-break-it), which is mended. We read `Lineage` for overridden versions, dropped ones and repeated calls with `handover=false`, and found no row that is lost unasked.
+The test that was removed demanded the warning for the lost rows. The one in its place demands the rows and no warning, so it is stricter.

@@ -188,24 +188,25 @@ public final class Blinding {
 
   /** A program with the same outputs, in which constants and functors meet only single facts. */
   private static Program rewritten(Program program) {
-    return rewritten(
-        program, new Namespace(program), program.rules().stream().map(Blinding::unified).toList());
+    var names = new Namespace(program);
+    List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
+    return with(program, names, PushValueTests.apply(split(rules, names, MOST_ROUNDS), names));
   }
 
+  /** The limits grow with the rules here, since a run may have any number of predecessors. */
   private static Program rewrittenFurther(Program program) {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
-    return rewritten(
-        program,
-        names,
-        HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names));
+    rules = HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names);
+    rules = split(rules, names, MOST_ROUNDS + program.relations().size());
+    return with(program, names, PushValueTests.applyToRun(rules, names));
   }
 
-  private static Program rewritten(Program program, Namespace names, List<Rule> first) {
+  private static List<Rule> split(List<Rule> first, Namespace names, int mostRounds) {
     List<Rule> rules = first;
     long mostAtoms = MOST_GROWTH * atomsIn(rules);
     for (int round = 0;
-        round < MOST_ROUNDS && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);
+        round < mostRounds && (round < FREE_ROUNDS || atomsIn(rules) <= mostAtoms);
         round++) {
       List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names), names);
       if (next.equals(rules)) {
@@ -213,7 +214,10 @@ public final class Blinding {
       }
       rules = next;
     }
-    rules = PushValueTests.apply(rules, names);
+    return rules;
+  }
+
+  private static Program with(Program program, Namespace names, List<Rule> rules) {
     return new Program(
         program.schema(),
         names.program(rules).relations(),

@@ -56,7 +56,12 @@ final class PushValueTests {
   private final Deque<Rule> pending;
   private final List<Rule> done = new ArrayList<>();
 
-  private PushValueTests(List<Rule> rules, Namespace names) {
+  private final Map<String, Integer> copiesOfEach = new HashMap<>();
+  private final int mostInAll;
+  private int mostOfOne;
+
+  private PushValueTests(List<Rule> rules, Namespace names, int mostInAll) {
+    this.mostInAll = mostInAll;
     Program program = names.program(rules);
     this.names = names;
     feeds = Feeds.of(program);
@@ -65,8 +70,23 @@ final class PushValueTests {
   }
 
   static List<Rule> apply(List<Rule> rules, Namespace names) {
-    var pass = new PushValueTests(rules, names);
+    var pass = new PushValueTests(rules, names, MOST_COPIES);
     while (!pass.pending.isEmpty()) {
+      pass.done.add(pass.rewrite(pass.pending.remove()));
+    }
+    return List.copyOf(pass.done);
+  }
+
+  /**
+   * Guards and predecessors repeat a program's relations, and each repeat needs copies of its own.
+   * So here the limit is for each relation, unless one of them reaches it.
+   */
+  static List<Rule> applyToRun(List<Rule> rules, Namespace names) {
+    var pass = new PushValueTests(rules, names, Integer.MAX_VALUE);
+    while (!pass.pending.isEmpty()) {
+      if (pass.mostOfOne > MOST_COPIES) {
+        return apply(rules, names);
+      }
       pass.done.add(pass.rewrite(pass.pending.remove()));
     }
     return List.copyOf(pass.done);
@@ -107,7 +127,7 @@ final class PushValueTests {
       List<Literal> tests = testsOf(atom, rest, secrets, anchored);
       var others = new ArrayList<>(rest);
       others.remove(atom);
-      if (tests.isEmpty() || copies.size() >= MOST_COPIES) {
+      if (tests.isEmpty() || copies.size() >= mostInAll) {
         selected.add(atom);
       } else {
         others.removeAll(tests);
@@ -253,7 +273,8 @@ final class PushValueTests {
   }
 
   private String copy(Selection selection) {
-    Relation original = names.relation(selection.relation);
+    mostOfOne = Math.max(mostOfOne, copiesOfEach.merge(selection.relation, 1, Integer::sum));
+ Relation original = names.relation(selection.relation);
     var columns = new ArrayList<>(original.columns());
     for (Variable result : selection.results) {
       columns.add(new Column("result" + columns.size(), result.type(), Column.Role.PLAIN));

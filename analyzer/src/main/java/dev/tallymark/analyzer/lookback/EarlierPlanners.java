@@ -98,20 +98,46 @@ public final class EarlierPlanners {
 
   /** The stored plan may then decide or forget something before all its facts have come. */
   private static boolean lacksAWaitOf(Plan own, Plan stored) {
-    var unmatched = new ArrayList<>(shapesOf(needsOf(stored)));
+    var unmatched = new ArrayList<>(shapesOf(decisionsOf(stored).flatMap(one -> one.need().stream())));
     var namesakes = new HashMap<String, Set<String>>();
     tablesOf(stored)
         .forEach(
             table ->
                 namesakes
                     .computeIfAbsent(table.relation().name(), _ -> new HashSet<>())
-                    .addAll(shapesOf(table)));
-    return !shapesOf(needsOf(own)).stream().allMatch(unmatched::remove)
+                    .addAll(shapesOf(table.complete(), table.spent())));
+    return !shapesOf(decisionsOf(own).flatMap(one -> asEarlier(one.need(), one.point().outer()).stream())).stream().allMatch(unmatched::remove)
         || tablesOf(own)
             .anyMatch(
                 table ->
                     namesakes.get(table.relation().name()) instanceof Set<String> shapes
-                        && !shapes.containsAll(shapesOf(table)));
+                        && !shapes.containsAll(shapesOf(asEarlier(table.complete(), table.row()), asEarlier(table.spent(), table.row()))));
+  }
+
+  /**
+   * Earlier builds awaited every depot where this one awaits those of a whole table, and so had no
+   * use for a shorter wait beside that one.
+   */
+  private static List<Wait> asEarlier(List<Wait> waits, List<Term.Variable> given) {
+    return waits.stream()
+        .filter(wait -> waits.stream().noneMatch(other -> wasCoveredBy(wait, other, given)))
+        .toList();
+  }
+
+  private static boolean wasCoveredBy(Wait wait, Wait other, List<Term.Variable> given) {
+    return wait instanceof Wait.Close close
+        && other instanceof Wait.Close(String stream, Wait.Group group, List<Term> times)
+        && stream.equals(close.stream())
+        && Wait.Group.isWholeTable(group.body(), given::contains)
+        && !wait.equals(other) && times.stream().allMatch(high -> close.through().stream().anyMatch(low -> isEarlier(low, high)));
+  }
+
+  private static boolean isEarlier(Term low, Term high) {
+    if (mayHaveNoValue(low) || mayHaveNoValue(high)) {
+      return false;
+    }
+    Linear gap = Linear.of(high).minus(Linear.of(low));
+    return gap.isConstant() && gap.constant() > 0;
   }
 
   private static boolean mayAskForNothing(Wait wait, Literal.Point point) {
@@ -123,20 +149,16 @@ public final class EarlierPlanners {
     return plan.stages().stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream);
   }
 
-  private static Stream<Wait> needsOf(Plan plan) {
-    return stepsOf(plan)
-        .flatMap(
-            step -> step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty());
+  private static Stream<Step.Decide> decisionsOf(Plan plan) {
+    return stepsOf(plan).filter(Step.Decide.class::isInstance).map(Step.Decide.class::cast);
   }
 
   private static Stream<Table> tablesOf(Plan plan) {
     return plan.stages().stream().flatMap(stage -> stage.tables().stream());
   }
 
-  private static List<String> shapesOf(Table table) {
-    return Stream.concat(
-            table.complete().stream().map(wait -> shapeOf(wait, wait.through())),
-            table.spent().stream().map(wait -> "spent " + shapeOf(wait, wait.through())))
+  private static List<String> shapesOf(List<Wait> complete, List<Wait> spent) { return Stream.concat( complete.stream().map(wait -> shapeOf(wait, wait.through())),
+            spent.stream().map(wait -> "spent " + shapeOf(wait, wait.through())))
         .toList();
   }
 
@@ -146,10 +168,13 @@ public final class EarlierPlanners {
     return needs.map(wait -> shapeOf(wait, nameless.terms(wait.through()))).toList();
   }
 
-  /** No fault was about which depots are awaited. */
+  /**
+   * No fault was about which depots are awaited, or about a constant, such as the old guards of an
+   * end added.
+   */
   private static String shapeOf(Wait wait, List<Term> times) {
     return (wait instanceof Wait.Close close ? close.stream() : "")
-        + times.stream().map(Printer::print).sorted().toList();
+        + times.stream().filter(time -> !(time instanceof Term.Numeric)).map(Printer::print).sorted().toList();
   }
 
   private static boolean hasUnusualTimes(Rule rule, Predicate<Term> isUnusual) {

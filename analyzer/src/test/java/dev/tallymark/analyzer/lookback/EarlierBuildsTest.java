@@ -57,6 +57,36 @@ class EarlierBuildsTest {
     assertThat(mayHaveErred("u = range(t, t + 4 / n)")).isTrue();
   }
 
+  @Test
+  void theOldGuardOfAnEndIsNoMissingWait() {
+    String rule = "out(p) :- scan{parcel: p, at: t}, part_of(t, \"weekday\", \"UTC\") >= 6%s.";
+
+    assertThat(mayBeUnsafe(rule.formatted(""), rule.formatted(", t <= " + START))).isFalse();
+  }
+
+  @Test
+  void norIsAWaitForEveryDepotWhereThisBuildAwaitsThoseOfATable() {
+    String rule =
+        """
+        out(p) :- scan{parcel: q, at: t}, p = q,
+                  !{ dispatch{at: u}, u <= t + 1h, !{ %s dispatch{depot: d, at: v}, v <= t + %s } }.
+        """;
+    String written = rule.formatted("region(d, _),", "5h");
+
+    assertThat(mayBeUnsafe(written, rule.formatted("", "5h"))).isFalse();
+    assertThat(mayBeUnsafe(written, rule.formatted("", "4h"))).isTrue();
+  }
+
+  /** The second rule is planned as an earlier build planned the first. */
+  private static boolean mayBeUnsafe(String written, String planned) {
+    return EarlierPlanners.mayBeUnsafe(
+        Analyzed.program(OUT + written),
+        Compiler.compile(Analyzed.SCHEMA, new Source("test.dl", OUT + planned), Plans.SHARDED)
+            .orElseThrow(),
+        Plans.SHARDED,
+        StartPoint.BEGINNING);
+  }
+
   private static boolean mayHaveErred(String window) {
     String text =
         OUT

@@ -1,0 +1,98 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** Two versions that are each accepted alone should have a plan in which one follows the other. */
+class PlansBesidePredecessorsTest {
+  private static final Schema SCHEMA =
+      Language.schema(new Source("schema", RandomCases.BLINDED_SCHEMA)).orElseThrow();
+
+  /** Each copy of the rules needs relations of its own, to move the test to the depots. */
+  @Test
+  void aRecursionMayTestItsBlindedValues() {
+    String rules =
+        """
+        .state held(p: symbol, d: symbol)
+        +held(p, d) @ u :- scan_late(p, d, _, _, _, _, t), u = t + 2ms.
+        .decl loose(t: time, u: time)
+        loose(t, t) :- pack{at: t, item: p}, !held(p, "d001") @ t.
+        .decl o(p: symbol, t: time) .output o
+        o("c", bucket(t, %dms)) :- loose(_, t), !{ pack{at: u}, u < t + %dms }.
+        o(p, t) :- o(q, t), o(q, u), u < t, q != "b", held(p, _) @ t.
+        """;
+
+    assertThat(refusals(rules.formatted(5, 6), rules.formatted(4, 8), Time.FOR_EVER)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("a blinded value cannot be matched with an open one")
+  void aCountMayUseWhatATableHasForABlindedValueOfADerivedRelation() {
+    String rules =
+        """
+        .decl bag(item: symbol, container: symbol, at: time)
+        bag(i, p, t) :- pack{at: t, item: i, container: p, depot: "d001"}.
+        .decl o(p: symbol) .output o
+        o(p) :- bag(i, p, t), n = count : { quota(i, k), scan{parcel: p, at: u, weight: k}, u = t + %d }.
+        """;
+
+    assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("too complex to plan")
+  void aRecursionMayHaveManyQuotientsInItsWindows() {
+    String rules =
+        """
+        .decl scanned, r1, r2, r3(p: symbol, d: symbol, t: time, n: number, x: time) .output r1
+        scanned(p, d, t, n, x) :- scan{parcel: p, depot: d, at: t, weight: n, due: x}.
+        r3(p, d, t, n, m) :- scanned(p, d, t, n, _),
+            m = max %d + max(min(u + %d, u - div_round(%d, k)), u) : { scanned(p, _, u, k, _), u < t + 3, t - 3 < u }.
+        r3(p, d, max(min(t + div_round(%d, n), t + %d), t - 2), n, t) :- scanned(p, d, t, n, _).
+        r2(p, d, t + max(div_round(3, n), 2), n, t) :- r3(p, d, t, n, _).
+        r2(p, d, t, n, m) :- scanned(p, d, t, n, _), m = min u : { scanned(p, _, u, _, _), u > t }.
+        r1(p, e, u, n, x) :- r1(p, _, t, n, x), r2(p, e, u, _, _), t < u,
+            u <= min(bucket(t + 4 / n, n), bucket(t + div_round(3, n), 2)).
+        """;
+
+    assertThat(
+            refusals(rules.formatted(1, 4, 6, 7, 2), rules.formatted(0, 1, 3, 3, 0), Time.FOR_EVER))
+        .isEmpty();
+  }
+
+  private static List<String> refusals(String old, String next, long until) {
+    for (String alone : List.of(old, next)) {
+      if (!refusals(alone, StartPoint.BEGINNING).isEmpty()) {
+        throw new IllegalArgumentException("refused alone: " + alone);
+      }
+    }
+    var predecessor = new Predecessor(old, 0, RunScope.WHOLE.tables(), 25);
+    RunScope scope = RunScope.WHOLE.after(List.of(predecessor)).endingAt(until);
+    return refusals(next, new StartPoint(25, OptionalLong.empty(), scope));
+  }
+
+  private static List<String> refusals(String text, StartPoint startPoint) {
+    var source = new Source("p", text);
+    return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
+        .limit(source, () -> CompiledProgram.compile(SCHEMA, 3, source, startPoint))
+        .diagnostics()
+        .stream()
+        .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
+        .map(Diagnostic::message)
+        .toList();
+  }
+}
