@@ -19,6 +19,7 @@ import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A depot's node still runs a build of version 2, while the tally nodes are upgraded. */
@@ -98,6 +99,31 @@ class OlderBuildsTest {
   void anOlderVoterIsNotSentSuchAPlanEither() {
     assertThat(new Proposal(1, 0, QUOTIENT).byOldRules()).isEmpty();
     assertThat(new Proposal(1, 0, USUAL).byOldRules()).isPresent();
+  }
+
+  /** Nobody tells the leader its own build, and it once dropped its replies to itself. */
+  @Test
+  void theLeaderDoesNotTakeItselfForAnOlderNode() {
+    upgrade.run();
+    cluster.commit(USUAL);
+    Machine<Catalog> leader = cluster.leader();
+    var proposals = new AtomicInteger();
+    cluster
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.CATALOG
+                  && Message.decode(message.body()) instanceof Message.Request request
+                  && request.proposal().isPresent()) {
+                proposals.incrementAndGet();
+              }
+            });
+    cluster.propose(leader, add("first", "t + 2h"));
+    int usual = proposals.getAndSet(0);
+
+    assertThat(cluster.propose(leader, QUOTIENT)).isEqualTo(Outcome.CHANGED);
+    assertThat(proposals).hasValue(usual);
   }
 
   /** It says its version and nothing else. */

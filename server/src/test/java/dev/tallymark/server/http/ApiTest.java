@@ -553,7 +553,7 @@ class ApiTest {
     until(() -> appends.size() == 1);
     failDisk();
     assertThat(head(reply)).contains("503", "Retry-After", Problem.CONTENT_TYPE);
-    assertThat(reply.readLine()).contains("no space");
+    assertThat(reply.readLine()).contains("no space", "may or may not have taken effect");
   }
 
   @Test
@@ -665,6 +665,35 @@ class ApiTest {
     assertThat(head(call("GET /v1/seals/s", ""))).contains("200 OK");
     evidence.addAll(Collections.nCopies(1_000, new Tally.NotHereYet()));
     assertThat(head(call("GET /v1/seals/s", ""))).contains("503");
+  }
+
+  @Test
+  void evidenceIsGoneOnceAnotherNodeHasConfirmedTheRemoval() throws Exception {
+    evidence.add(new Tally.Marks(List.of()));
+    catalogOf =
+        fleet ->
+            new Catalog() {
+              @Override
+              public Fleet current() {
+                return fleet;
+              }
+
+              @Override
+              public void watch(Consumer<Fleet> watcher) {}
+
+              @Override
+              public void propose(Change change, Consumer<Outcome> done) {
+                done.accept(Outcome.UNKNOWN);
+              }
+
+              @Override
+              public void refresh(Consumer<Boolean> done) {
+                evidence.addFirst(new Tally.Gone());
+                done.accept(true);
+              }
+            };
+    serveTally();
+    assertThat(head(call("GET /v1/seals/s", ""))).contains(" 410 ");
   }
 
   @Test
