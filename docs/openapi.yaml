@@ -487,6 +487,7 @@ paths:
         - {name: start, in: query, description: 'As for adding a program. By default, as early as the facts that are kept allow.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: through, in: query, description: 'By default, how far every depot has closed the streams that it reads.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: schema_of, in: query, description: 'A running program. The text is read under its schema, and not under the newest.', schema: {type: string}}
         - {name: progress, in: query, description: 'Adds a `question` line, and a `progress` line each second.', schema: {type: boolean}}
       requestBody:
         required: true

@@ -1,4 +1,7 @@
 package dev.tallymark.client;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Optional;
+import java.net.URLEncoder;
 
 import java.io.IOException;
 import java.net.URI;
@@ -17,9 +20,10 @@ import tools.jackson.databind.json.JsonMapper;
  * @param start by default, as early as the facts that are kept allow
  * @param since hides the facts before it, which may change the answers
  * @param through by default, how far every depot has closed
+ * @param schemaOf a running program, under whose schema the source is read instead of the newest
  */
 public record Question(
-    String source, OptionalLong start, OptionalLong since, OptionalLong through) {
+    String source, OptionalLong start, OptionalLong since, OptionalLong through, Optional<String> schemaOf) {
   /** A question that has broken off this often is not asked again. */
   private static final int MAX_TRIES = 3;
 
@@ -38,16 +42,20 @@ public record Question(
     default void writtenOff(List<String> depots) {}
   }
 
+  public Question(String source, OptionalLong start, OptionalLong since, OptionalLong through) {
+    this(source, start, since, through, Optional.empty());
+  }
+
   public static Question of(String source) {
     return new Question(source, OptionalLong.empty(), OptionalLong.empty(), OptionalLong.empty());
   }
 
   public Question startingAt(long time) {
-    return new Question(source, OptionalLong.of(time), since, through);
+    return new Question(source, OptionalLong.of(time), since, through, schemaOf);
   }
 
   public Question through(long time) {
-    return new Question(source, start, since, OptionalLong.of(time));
+    return new Question(source, start, since, OptionalLong.of(time), schemaOf);
   }
 
   /** If a node is lost, it asks another about the same times, and passes on only what is new. */
@@ -73,6 +81,7 @@ public record Question(
     start.ifPresent(time -> path.append("&start=").append(time));
     since.ifPresent(time -> path.append("&since=").append(time));
     through.ifPresent(time -> path.append("&through=").append(time));
+    schemaOf.ifPresent(name -> path.append("&schema_of=").append(URLEncoder.encode(name, UTF_8)));
     return nodes.post(node, path.toString(), source);
   }
 
@@ -115,17 +124,21 @@ public record Question(
       throw new IOException("the node ended the question before it was complete");
     }
 
-    private void begin(JsonNode json) {
+    private void begin(JsonNode json) throws IOException {
+      OptionalLong start = json.path("start").longValueOpt();
+      OptionalLong since = json.path("since").longValueOpt();
       if (!started) {
         started = true;
-        question =
-            new Question(
-                question.source,
-                json.path("start").longValueOpt(),
-                json.path("since").longValueOpt(),
-                json.path("through").longValueOpt());
+        question = new Question(question.source, start, since, json.path("through").longValueOpt(), question.schemaOf);
         listener.started(json);
+      } else if (isLater(start, question.start) || isLater(since, question.since)) {
+        // A question with neither is narrowed to the facts that are left, and not refused.
+        throw new IOException("the question broke off, and facts that it covered have expired since");
       }
+    }
+
+    private static boolean isLater(OptionalLong one, OptionalLong other) {
+      return one.orElse(Long.MIN_VALUE) > other.orElse(Long.MIN_VALUE);
     }
   }
 }

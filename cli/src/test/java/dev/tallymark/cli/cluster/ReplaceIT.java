@@ -122,6 +122,39 @@ class ReplaceIT {
   }
 
   @Test
+  void aComparisonReadsTheRunningRulesUnderTheirOwnSchema(@TempDir Path temp) throws Exception {
+    String count =
+        """
+        .decl scans(region: symbol, n: number) .output scans
+        scans(r, n) :- region{depot: "d000", name: r}, scan{at: t}, w = bucket(t, 1h), n = count : { scan{at: u}, bucket(u, 1h) = w }.""";
+    String grown =
+        Files.readString(Cluster.SCHEMA)
+            .replace("signer: symbol private)", "signer: symbol private, grams: number = 0)")
+            .replace("name: symbol)", "name: symbol, rank: number = 0)");
+    try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Node tally = cluster.node("t0").as(cluster.adminToken());
+      tally.insist("PUT", "/v1/programs/scans", count).is(201);
+      tally.insist("PUT", "/v1/schema", grown).is(200);
+      Path table = Files.writeString(temp.resolve("region.facts"), "d000\tsouth\t7\n");
+      command(cluster, "static", "region", table, "--from", "2h");
+      for (long at : List.of(1L, 3 * HOUR)) {
+        String light = Cluster.scan("A", "d000", at);
+        String heavy = light.replace("}", ", \"grams\": 5}");
+        cluster.node("d000-a").insist("POST", "/v1/facts/scan", light + heavy).is(200);
+      }
+      cluster.closeAll(5 * HOUR);
+
+      Path file = Files.writeString(temp.resolve("scans.dl"), count);
+      assertThat(command(cluster, "programs", "compare", "scans", file))
+          .contains(
+              "- scans {\"region\":\"north\",\"n\":1}",
+              "+ scans {\"region\":\"south\",\"n\":2}",
+              "2 added, 2 removed, 0 the same");
+      tally.insist("POST", "/v1/ask?schema_of=nobody", count).is(422);
+    }
+  }
+
+  @Test
   void aVersionIsRestoredUnderALaterSchemaOnlyIfItMeansTheSameThere(@TempDir Path temp)
       throws Exception {
     String quiet =

@@ -1,4 +1,5 @@
 package dev.tallymark.cli.remote;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static dev.tallymark.cli.remote.FakeNodes.answer;
 import static dev.tallymark.cli.remote.FakeNodes.event;
@@ -57,6 +58,36 @@ class PartialResultsIT {
         .exits(5);
     InProcess.run("programs", "compare", "p", file, "--start", 5, "--url", node, "--token", "t")
         .exits(0);
+  }
+
+  @Test
+  void aQuestionThatIsAskedAgainAfterFactsHaveExpiredIsNotDone() throws Exception {
+    var tries = new AtomicInteger();
+    URI node =
+        nodes.start(
+            _ ->
+                Reply.ok(
+                    tries.getAndIncrement() == 0
+                        ? "{'question': {'start': null, 'through': 7, 'outputs': {}}}\n"
+                        : "{'question': {'start': 5, 'through': 7, 'outputs': {}}}\n{'done': true}\n"));
+    assertThat(InProcess.run("ask", json("question.dl", ""), "--url", node, "--token", "t").exits(3))
+        .contains("have expired");
+  }
+
+  @Test
+  void compareGoesOnAtANodeOfAnEarlierBuildAndSaysWhatItCannotShow() throws Exception {
+    URI node =
+        nodes.start(
+            request ->
+                request.target().contains("schema_of=p")
+                    ? new Reply(400, "{'detail': 'It does not know the query parameter `schema_of`.'}")
+                    : Reply.ok(
+                        request.target().startsWith("/v1/ask")
+                            ? "{'question': {'through': 7, 'outputs': {}}}\n{'done': true}\n"
+                            : "{'source': ''}"));
+    Path file = json("question.dl", "");
+    assertThat(InProcess.run("programs", "compare", "p", file, "--url", node, "--token", "t").exits(0))
+        .contains("an added column", "0 the same");
   }
 
   /** No row has a label here: those that are missing were lost with their site. */

@@ -39,6 +39,7 @@ final class AskCall {
   void post(Exchange exchange) {
     Optional<StartPoint> start = StartJson.ofQuery(exchange);
     OptionalLong through = through(exchange);
+    Optional<String> schemaOf = exchange.query("schema_of");
     boolean verbose = exchange.query("progress").filter("true"::equals).isPresent();
     bodies.whole(
         exchange,
@@ -49,7 +50,7 @@ final class AskCall {
           threads.start(
               session,
               steps ->
-                  new Reply(exchange, steps, start(steps, source, start, through), verbose).send(),
+                  new Reply(exchange, steps, start(steps, source, start, through, schemaOf), verbose).send(),
               problem -> fail(exchange, problem));
           exchange.deadline(
               TimeUnit.MINUTES.toMillis(MAX_MINUTES),
@@ -67,9 +68,9 @@ final class AskCall {
       QuestionThreads.Steps steps,
       Source source,
       Optional<StartPoint> start,
-      OptionalLong through) {
-    try {
-      return new Ask(steps, source, start, through);
+      OptionalLong through, Optional<String> schemaOf) {
+ try {
+ return new Ask(steps, source, start, through, schemaOf);
     } catch (QuestionFailed failed) {
       if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
         throw failed;

@@ -12,7 +12,7 @@ final class QueryParameters {
   private static final Map<String, List<String>> KNOWN =
       Map.of(
           "POST /v1/facts/:stream", List.of("late"),
-          "POST /v1/ask", List.of("start", "since", "through", "progress"),
+          "POST /v1/ask", List.of("start", "since", "through", "progress", "schema_of"),
           "PUT /v1/programs/:name",
               List.of("start", "since", "priority", "force", "local_work", "replace", "handover"),
           "POST /v1/programs/:name/versions/:number/restore",

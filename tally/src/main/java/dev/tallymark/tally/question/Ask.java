@@ -1,4 +1,6 @@
 package dev.tallymark.tally.question;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.language.core.Schema;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -94,14 +96,20 @@ public final class Ask {
    * @param end by default, how far every depot has closed the streams that it reads
    */
   public Ask(Caller caller, Source source, Optional<StartPoint> start, OptionalLong end) {
+    this(caller, source, start, end, Optional.empty());
+  }
+
+  /**
+   * @param schemaOf a running program, under whose schema the text is read. By default it is read
+   *     under the newest.
+   */
+  public Ask(Caller caller, Source source, Optional<StartPoint> start, OptionalLong end, Optional<String> schemaOf) {
     this.caller = caller;
     this.source = source;
     // It may read a stream or a table that another node has just added.
     requireConfirmed(caller);
-    analysis =
-        caller.compute(
-            source,
-            () -> Language.check(caller.genesis().schema(), source).then(Analyzer::analyze));
+    Schema schema = schemaOf.map(name -> schemaOf(caller, name)).orElseGet(caller.genesis()::schema);
+    analysis = caller.compute(source, () -> Language.check(schema, source).then(Analyzer::analyze));
     guesses =
         caller.compute(
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
@@ -128,6 +136,13 @@ public final class Ask {
     covered = plan.plan().covered();
     outputs = plan.plan().compiled().plan().outputs();
     run = run(plan);
+  }
+
+  private static Schema schemaOf(Caller caller, String name) {
+    if (caller.fleet().programs().get(name) instanceof Deployment program) {
+      return caller.genesis().atRevision(program.schemaRevision()).schema();
+    }
+    throw new QuestionFailed(QuestionFailed.Kind.REFUSED, "`schema_of` names no running program.");
   }
 
   private static void requireConfirmed(Caller caller) {
