@@ -40,6 +40,17 @@ class MendingTest {
   }
 
   @Test
+  void aSiteWithDamagedStoresDoesNotPassForANewOneWhenTheCatalogIsLostToo() {
+    scanAll();
+    site("d000").forEach(node -> condemn(node, entry(3)));
+    List<String> tallies = List.of("t0", "t1");
+    tallies.forEach(node -> fleet.tally(node).wipe());
+    tallies.forEach(node -> fleet.tally(node).start());
+
+    expectStopped();
+  }
+
+  @Test
   void anEntryWithoutAChecksumIsTakenIfItsDigestIsRight() {
     scanAll();
     fleet.member("d000-a").disk().keepAsDamaged(entry(9), whole -> List.of(flipped(whole), whole));

@@ -100,6 +100,11 @@ final class Reconcile extends Session {
       listener.lost(NO_LOG);
       return;
     }
+    if (best.log() == Log.UNNAMED && hasHadALog()) {
+      // The catalog may have been lost with the stores, and would then register an empty log.
+      listener.lost(NO_LOG);
+      return;
+    }
     state.lacking().ifPresent(self.oldCopies::learn);
     if ((theirsIsBest ? state.lacking() : self.oldCopies.lacking()).isPresent()) {
       self.oldCopies.report();
@@ -137,6 +142,13 @@ final class Reconcile extends Session {
                   afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor));
                 }));
     catchUp.proceed();
+  }
+
+  /** Whether a store that was set aside here shows that this depot is not a new one. */
+  private boolean hasHadALog() {
+    return self.host.disk().damagedStores().stream()
+        .flatMap(store -> store.readable(Standing.KEY).stream())
+        .anyMatch(saved -> Standing.decode(saved).registered());
   }
 
   private void checkLog(boolean restored) {

@@ -67,7 +67,14 @@ final class RocksStore implements Store {
   }
 
   static RocksStore open(Path directory, RocksSettings settings) {
-    Options options = settings.options();
+    boolean isNew;
+    try {
+      isNew = !RocksPlace.namesIn(directory).contains("CURRENT");
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    // RocksDB takes a file that it may not look at for a missing one, and would begin a new store.
+    Options options = settings.options().setCreateIfMissing(isNew);
     try {
       return new RocksStore(
           options, RocksDB.open(options, directory.toString()), settings, directory);

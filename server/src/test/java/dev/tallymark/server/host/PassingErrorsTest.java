@@ -53,6 +53,28 @@ class PassingErrorsTest {
     assertThat(condemnation.isDeserved(DEVICE)).isTrue();
   }
 
+  /** A link that leads nowhere fails the same call as a right that is withdrawn, even for root. */
+  @Test
+  void aStoreWhoseFileCurrentCannotBeLookedAtIsNotBegunAnew() throws IOException {
+    var place = new RocksPlace(data, RocksSettings.DEPOT);
+    try (Store store = place.open()) {
+      store.write(new Batch().put(new byte[1], new byte[1]));
+      store.sync();
+    }
+    Path current = data.resolve("store/CURRENT");
+    Path away = Files.move(current, data.resolve("away"));
+    Files.createSymbolicLink(current, data.resolve("back"));
+
+    assertThatThrownBy(() -> RocksStore.open(data.resolve("store"), RocksSettings.DEPOT))
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.FULL));
+
+    Files.move(away, data.resolve("back"));
+    try (Store store = place.open()) {
+      assertThat(store.get(new byte[1])).isEqualTo(new byte[1]);
+    }
+  }
+
   @Test
   void damageThatPassesEveryChecksumCondemnsByComingBack() {
     condition = Store.Condition.SOUND;
