@@ -254,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D5: The Kafka source skipped records after a power cut](d5-the-source-skipped-records-after-a-power-cut.md)
 - [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
 - [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
+- [`programs compare` missed what an added column changes](compare-missed-what-an-added-column-changes.md)
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)

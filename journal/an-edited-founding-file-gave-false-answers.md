@@ -10,3 +10,5 @@ A file that is missing from one host's copy of `config/` counts as an empty tabl
 **Tests.** `FoundingDigestsTest` and `CommandsIT`.
 
 **Cost.** One more file in `config/`. A fleet of an earlier build gets it at the next `up` on each host, from the files as they are there, so an edit that was made before that is not found.
+
+**Attempts to break it.** By reading: only founding writes those files, and the documented recipes copy `config/` whole, so none meets the refusal. `salvage` reads the schema without the check, and a host whose copy lacks the digests too believes its files at its next `up`.

@@ -32,3 +32,16 @@ A tally node also gave up its store when no other answered at all, as when share
 
 **Why two tally nodes must wait.** Until the errors stop, the reads of two nodes with bad sectors fail exactly as those of two nodes whose errors will pass. In the second case the two stores may hold the only copies of a shard's state and of a confirmed change of the catalog.
 A rule that gave either up after some time would lose those whenever that node's errors pass later and the other's do not. So only the operator, who can look at the devices, may choose.
+
+## A store that could not be looked at was begun anew
+
+**How it showed.** Every node of a fleet met errors of five kinds at once, in fourteen rounds, in writes, reads, syncs, opens, listings and look-ups of files. Thirteen rounds lost nothing.
+In the last, `access` failed with EACCES while the nodes opened their stores. All four intact stores were set aside, and the depot then served an empty log, so 11,343 acknowledged facts and every answer were gone.
+
+**Causes.** RocksDB takes a `CURRENT` that it may not look at for a missing one, and wrote that of a new store over it. And with the catalog lost too, nothing said that the depot had ever had a log.
+
+**Fix.** RocksDB may create a store only if the directory's listing has no `CURRENT`. An owner begins no log while a store that it has set aside shows that the depot had one.
+
+**Tests.** `PassingErrorsTest` and `MendingTest`.
+
+**Cost.** Such a site stops until its facts have been salvaged and the damaged stores moved away. If the owner's disk is empty as well, or its damaged store is unreadable where it says so, a fleet that has lost every copy of its catalog still passes for a new one.

@@ -16,3 +16,5 @@ A copy of the files of a running node may now count as damaged, so use `tallymar
 **Attempts to break it.** In a store with no `SYNCED`, as every store is at its upgrade, one wrong bit in the length or the type of a record still passed for the end of the log, and the writes after it were deleted.
 Such a store now counts as damaged if its logs have a good write beyond the one at which it ends, which costs one more reading of them. `TornOrDamagedTest.norAWrongBitInTheHeaderOfARecord` shows it.
 Without the mark, a log that has lost its very end still cannot be told from a torn one.
+
+Eleven more kinds of damage were done to both members of a real site at once, with no tally node running: a log that was cut, deleted or partly zeroed, also with `SYNCED` zeroed or deleted, a manifest or `CURRENT` that was cut, and table files that were cut or deleted. In ten both stores were set aside, and in the other they counted as restored. None was served.

@@ -14,4 +14,5 @@ Someone who wrote none of the fixes looked for their relatives on real processes
 
 **Only read:** the connectors and the Java client. **Not tried:** state of millions of rows, disk errors, OIDC and the console.
 
-**Seen, and left.** `programs compare` reads the running rules under the newest schema, so it shows no difference where an added column would change a count of whole facts.
+**A second person** went on from there, and found [a passing error that emptied a fleet](d1-one-io-error-condemned-a-store.md), [a question that was narrowed between two tries](w15-clients-passed-a-part-off-as-the-whole.md), and mended [`programs compare`](compare-missed-what-an-added-column-changes.md).
+The cases that first showed X2, X4, N4, W15, W17 and D11 were run again, and all 24 held.

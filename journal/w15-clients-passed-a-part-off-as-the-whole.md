@@ -15,3 +15,8 @@ By reading only: a leap of progress does not stop a sink that keeps up: answers 
 
 After a write-off, `export` said nothing if no row bore the label, though rows were lost with the site. `programs compare`, `why` and the console's explanation dropped the label too, and `ask` and `tail` exited with 0.
 All now name the site, and all commands but `why` exit with 5 (`PartialResultsIT`). That has a cost: once a site is written off they do so for good, since every later `progress` bears the label.
+
+The Java client, and so `ask` and `programs compare`, asks again when a node is lost. If facts first expired between two tries, the second covered less than the first had announced, and passed for the whole. That now fails (`PartialResultsIT`). It was found by reading.
+The console's label has a step in `journey.test.ts`.
+
+The exit with 5 after a write-off was left as it is. A command knows only the label of the latest `progress`, which is about all depots, and a question that is asked later reads none of the site's facts, whatever their time. So it also comes for rules that name only other depots, where nothing is missing.

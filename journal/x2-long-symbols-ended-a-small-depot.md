@@ -15,3 +15,6 @@ And 300 audits that a scanner did not read ended its depot's owner, once the log
 
 **Cost.** A program that sends a longer blinded symbol is suspended; no fact's value is a quarter as long. A row with over 256 KiB of tokens takes more round trips. Depots of under 256 MiB collect more often, from their next `up`. None of that was timed.
 The memory of a program that has been suspended is still freed only at its next turn, so the margin on such heaps stays thin.
+
+**Attempts to break it.** By reading: a stored symbol has at most 64 KiB, so only a rule that joins five of the longest meets the bound, and an extract that programs share never blinds a row of over 1 KiB, so it cannot suspend another's program. A depot with the default heap has the same young generation as before.
+`LongRepliesIT` now expects 1 MiB where it expected 2. It sends the same symbol and demands the same suspension with an exact limit, so it is as strict.

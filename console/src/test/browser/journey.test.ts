@@ -114,7 +114,7 @@ describe("an analyst, with a real fleet", () => {
     await see("It awaits d000, d001, d002.");
     await shoot(page, "why-not");
 
-    const json = { verdict: "no candidate", tree: [], written_off: ["d007"] };
+    const json = { verdict: "no candidate", awaits: [], tree: [], written_off: ["d007"] };
     await page.route("**/why", (route) => route.fulfill({ json }));
     await click("button", "Explain");
     await see("This leaves out what was lost at d007.");
