@@ -1,12 +1,13 @@
 package dev.tallymark.client;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
-import java.net.URLEncoder;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -23,7 +24,11 @@ import tools.jackson.databind.json.JsonMapper;
  * @param schemaOf a running program, under whose schema the source is read instead of the newest
  */
 public record Question(
-    String source, OptionalLong start, OptionalLong since, OptionalLong through, Optional<String> schemaOf) {
+    String source,
+    OptionalLong start,
+    OptionalLong since,
+    OptionalLong through,
+    Optional<String> schemaOf) {
   /** A question that has broken off this often is not asked again. */
   private static final int MAX_TRIES = 3;
 
@@ -129,11 +134,18 @@ public record Question(
       OptionalLong since = json.path("since").longValueOpt();
       if (!started) {
         started = true;
-        question = new Question(question.source, start, since, json.path("through").longValueOpt(), question.schemaOf);
+        question =
+            new Question(
+                question.source,
+                start,
+                since,
+                json.path("through").longValueOpt(),
+                question.schemaOf);
         listener.started(json);
       } else if (isLater(start, question.start) || isLater(since, question.since)) {
         // A question with neither is narrowed to the facts that are left, and not refused.
-        throw new IOException("the question broke off, and facts that it covered have expired since");
+        throw new IOException(
+            "the question broke off, and facts that it covered have expired since");
       }
     }
 

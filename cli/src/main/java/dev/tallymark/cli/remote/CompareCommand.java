@@ -1,12 +1,12 @@
 package dev.tallymark.cli.remote;
-import dev.tallymark.client.Refused;
-import java.util.Optional;
 
 import dev.tallymark.client.Event;
 import dev.tallymark.client.Question;
+import dev.tallymark.client.Refused;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -50,7 +50,10 @@ final class CompareCommand extends RemoteCommand {
     String running = program.path("source").asString();
     try {
       // Under a later schema the same text may count other facts, or be refused.
-      fleet.subscriber().ask(new Question(running, after, since, OptionalLong.empty(), Optional.of(name)), before);
+      fleet
+          .subscriber()
+          .ask(
+              new Question(running, after, since, OptionalLong.empty(), Optional.of(name)), before);
     } catch (Refused e) {
       if (e.status() != 400 || !e.problem().path("detail").asString("").contains("`schema_of`")) {
         throw e;

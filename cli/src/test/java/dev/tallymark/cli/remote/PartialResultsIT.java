@@ -1,5 +1,4 @@
 package dev.tallymark.cli.remote;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import static dev.tallymark.cli.remote.FakeNodes.answer;
 import static dev.tallymark.cli.remote.FakeNodes.event;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,7 +70,8 @@ class PartialResultsIT {
                     tries.getAndIncrement() == 0
                         ? "{'question': {'start': null, 'through': 7, 'outputs': {}}}\n"
                         : "{'question': {'start': 5, 'through': 7, 'outputs': {}}}\n{'done': true}\n"));
-    assertThat(InProcess.run("ask", json("question.dl", ""), "--url", node, "--token", "t").exits(3))
+    assertThat(
+            InProcess.run("ask", json("question.dl", ""), "--url", node, "--token", "t").exits(3))
         .contains("have expired");
   }
 
@@ -80,13 +81,15 @@ class PartialResultsIT {
         nodes.start(
             request ->
                 request.target().contains("schema_of=p")
-                    ? new Reply(400, "{'detail': 'It does not know the query parameter `schema_of`.'}")
+                    ? new Reply(
+                        400, "{'detail': 'It does not know the query parameter `schema_of`.'}")
                     : Reply.ok(
                         request.target().startsWith("/v1/ask")
                             ? "{'question': {'through': 7, 'outputs': {}}}\n{'done': true}\n"
                             : "{'source': ''}"));
     Path file = json("question.dl", "");
-    assertThat(InProcess.run("programs", "compare", "p", file, "--url", node, "--token", "t").exits(0))
+    assertThat(
+            InProcess.run("programs", "compare", "p", file, "--url", node, "--token", "t").exits(0))
         .contains("an added column", "0 the same");
   }
 

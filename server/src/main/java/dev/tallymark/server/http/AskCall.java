@@ -50,7 +50,9 @@ final class AskCall {
           threads.start(
               session,
               steps ->
-                  new Reply(exchange, steps, start(steps, source, start, through, schemaOf), verbose).send(),
+                  new Reply(
+                          exchange, steps, start(steps, source, start, through, schemaOf), verbose)
+                      .send(),
               problem -> fail(exchange, problem));
           exchange.deadline(
               TimeUnit.MINUTES.toMillis(MAX_MINUTES),
@@ -68,9 +70,10 @@ final class AskCall {
       QuestionThreads.Steps steps,
       Source source,
       Optional<StartPoint> start,
-      OptionalLong through, Optional<String> schemaOf) {
- try {
- return new Ask(steps, source, start, through, schemaOf);
+      OptionalLong through,
+      Optional<String> schemaOf) {
+    try {
+      return new Ask(steps, source, start, through, schemaOf);
     } catch (QuestionFailed failed) {
       if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
         throw failed;

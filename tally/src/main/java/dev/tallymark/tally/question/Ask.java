@@ -1,6 +1,4 @@
 package dev.tallymark.tally.question;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.language.core.Schema;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,8 +17,10 @@ import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
@@ -103,12 +103,18 @@ public final class Ask {
    * @param schemaOf a running program, under whose schema the text is read. By default it is read
    *     under the newest.
    */
-  public Ask(Caller caller, Source source, Optional<StartPoint> start, OptionalLong end, Optional<String> schemaOf) {
+  public Ask(
+      Caller caller,
+      Source source,
+      Optional<StartPoint> start,
+      OptionalLong end,
+      Optional<String> schemaOf) {
     this.caller = caller;
     this.source = source;
     // It may read a stream or a table that another node has just added.
     requireConfirmed(caller);
-    Schema schema = schemaOf.map(name -> schemaOf(caller, name)).orElseGet(caller.genesis()::schema);
+    Schema schema =
+        schemaOf.map(name -> schemaOf(caller, name)).orElseGet(caller.genesis()::schema);
     analysis = caller.compute(source, () -> Language.check(schema, source).then(Analyzer::analyze));
     guesses =
         caller.compute(
