@@ -63,6 +63,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -669,7 +670,8 @@ class ApiTest {
 
   @Test
   void evidenceIsGoneOnceAnotherNodeHasConfirmedTheRemoval() throws Exception {
-    evidence.add(new Tally.Marks(List.of()));
+    evidence.addAll(Collections.nCopies(2, new Tally.Marks(List.of())));
+    var removed = new AtomicBoolean();
     catalogOf =
         fleet ->
             new Catalog() {
@@ -688,11 +690,15 @@ class ApiTest {
 
               @Override
               public void refresh(Consumer<Boolean> done) {
-                evidence.addFirst(new Tally.Gone());
+                if (removed.get()) {
+                  evidence.addFirst(new Tally.Gone());
+                }
                 done.accept(true);
               }
             };
     serveTally();
+    assertThat(head(call("GET /v1/seals/s", ""))).contains(" 200 ");
+    removed.set(true);
     assertThat(head(call("GET /v1/seals/s", ""))).contains(" 410 ");
   }
 
