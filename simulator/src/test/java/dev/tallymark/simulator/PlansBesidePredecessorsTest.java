@@ -88,11 +88,11 @@ class PlansBesidePredecessorsTest {
   private static List<String> refusals(String text, StartPoint startPoint) {
     var source = new Source("p", text);
     return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
-        .limit(source, () -> CompiledProgram.compile(SCHEMA, 3, source, startPoint))
-        .diagnostics()
-        .stream()
-        .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
-        .map(Diagnostic::message)
-        .toList();
+            .limit(source, () -> CompiledProgram.compile(SCHEMA, 3, source, startPoint))
+            .diagnostics()
+            .stream()
+            .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
+            .map(Diagnostic::message)
+            .toList();
   }
 }

@@ -274,7 +274,7 @@ final class PushValueTests {
 
   private String copy(Selection selection) {
     mostOfOne = Math.max(mostOfOne, copiesOfEach.merge(selection.relation, 1, Integer::sum));
- Relation original = names.relation(selection.relation);
+    Relation original = names.relation(selection.relation);
     var columns = new ArrayList<>(original.columns());
     for (Variable result : selection.results) {
       columns.add(new Column("result" + columns.size(), result.type(), Column.Role.PLAIN));

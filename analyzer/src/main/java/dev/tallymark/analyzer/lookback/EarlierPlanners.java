@@ -98,7 +98,8 @@ public final class EarlierPlanners {
 
   /** The stored plan may then decide or forget something before all its facts have come. */
   private static boolean lacksAWaitOf(Plan own, Plan stored) {
-    var unmatched = new ArrayList<>(shapesOf(decisionsOf(stored).flatMap(one -> one.need().stream())));
+    var unmatched =
+        new ArrayList<>(shapesOf(decisionsOf(stored).flatMap(one -> one.need().stream())));
     var namesakes = new HashMap<String, Set<String>>();
     tablesOf(stored)
         .forEach(
@@ -106,12 +107,19 @@ public final class EarlierPlanners {
                 namesakes
                     .computeIfAbsent(table.relation().name(), _ -> new HashSet<>())
                     .addAll(shapesOf(table.complete(), table.spent())));
-    return !shapesOf(decisionsOf(own).flatMap(one -> asEarlier(one.need(), one.point().outer()).stream())).stream().allMatch(unmatched::remove)
+    return !shapesOf(
+                decisionsOf(own)
+                    .flatMap(one -> asEarlier(one.need(), one.point().outer()).stream()))
+            .stream()
+            .allMatch(unmatched::remove)
         || tablesOf(own)
             .anyMatch(
                 table ->
                     namesakes.get(table.relation().name()) instanceof Set<String> shapes
-                        && !shapes.containsAll(shapesOf(asEarlier(table.complete(), table.row()), asEarlier(table.spent(), table.row()))));
+                        && !shapes.containsAll(
+                            shapesOf(
+                                asEarlier(table.complete(), table.row()),
+                                asEarlier(table.spent(), table.row()))));
   }
 
   /**
@@ -129,7 +137,9 @@ public final class EarlierPlanners {
         && other instanceof Wait.Close(String stream, Wait.Group group, List<Term> times)
         && stream.equals(close.stream())
         && Wait.Group.isWholeTable(group.body(), given::contains)
-        && !wait.equals(other) && times.stream().allMatch(high -> close.through().stream().anyMatch(low -> isEarlier(low, high)));
+        && !wait.equals(other)
+        && times.stream()
+            .allMatch(high -> close.through().stream().anyMatch(low -> isEarlier(low, high)));
   }
 
   private static boolean isEarlier(Term low, Term high) {
@@ -157,7 +167,9 @@ public final class EarlierPlanners {
     return plan.stages().stream().flatMap(stage -> stage.tables().stream());
   }
 
-  private static List<String> shapesOf(List<Wait> complete, List<Wait> spent) { return Stream.concat( complete.stream().map(wait -> shapeOf(wait, wait.through())),
+  private static List<String> shapesOf(List<Wait> complete, List<Wait> spent) {
+    return Stream.concat(
+            complete.stream().map(wait -> shapeOf(wait, wait.through())),
             spent.stream().map(wait -> "spent " + shapeOf(wait, wait.through())))
         .toList();
   }
@@ -174,7 +186,11 @@ public final class EarlierPlanners {
    */
   private static String shapeOf(Wait wait, List<Term> times) {
     return (wait instanceof Wait.Close close ? close.stream() : "")
-        + times.stream().filter(time -> !(time instanceof Term.Numeric)).map(Printer::print).sorted().toList();
+        + times.stream()
+            .filter(time -> !(time instanceof Term.Numeric))
+            .map(Printer::print)
+            .sorted()
+            .toList();
   }
 
   private static boolean hasUnusualTimes(Rule rule, Predicate<Term> isUnusual) {
