@@ -1,4 +1,5 @@
 package dev.tallymark.simulator;
+import dev.tallymark.node.fleet.Deployment;
 
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
@@ -53,6 +54,26 @@ class LimitsThatStayTest {
     assertThat(Optional.ofNullable(fleet.catalog.fleet().sites().get("d001")).filter(Site::isOpen))
         .as("the successor joins")
         .isPresent();
+  }
+
+  /** The catalog is then as in the test above, but for its version and a removed name. */
+  @Test
+  void noSuccessorJoinsBelowAnAnswerOfARemovedProgram() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    Deployment program = fleet.deploy("last", ".decl last(parcel: symbol) .output last last(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.");
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.close(Time.FOR_EVER, "d000");
+    fleet.settle();
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("A"));
+    fleet.catalog.apply(new Change.RemoveProgram(program.origin()));
+
+    fleet.catalog.apply(new Change.AddSite("d001", ScriptedFleet.site("d001"), "hash"));
+    fleet.startDepot("d001");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.catalog.fleet().sites().values())
+        .filteredOn(Site::isOpen)
+        .allMatch(site -> site.joinedAt().getAsLong() >= 25 * HOUR);
   }
 
   @Test
