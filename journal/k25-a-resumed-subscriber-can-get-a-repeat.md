@@ -23,3 +23,7 @@ For 600, a place in each depot's log would fit, but every answer would have to c
 
 We read the sums for a way to skip an answer, and found none: holes from expiry, copied logs, a row whose version is replaced, a log that a power cut shortened, and a return to the earlier build each give an equal set or no match.
 The test that was a known bug now passes with as strict a check, and the new one shows what is left. 
+
+
+**An attempt on over 512 answers ahead.** We let a node look for the rows of its log whose hashes make up the difference from the cursor's sum, and send only those. It looked for one or two, and the known-bug test passed. With three new rows all 600 came again.
+Each further row multiplies the search, and the chance of a false match that loses an answer, by the length of the log. Any sketch of a fixed size has such a limit, so we undid it.

@@ -15,3 +15,7 @@
 
 Both arguments hold, but each shows only that some such requests cannot be carried out. The refusals are wider. A reader whose state happens to have all the rows that it needs is refused too, and so is a newcomer in a fleet where nobody has been told any `progress`.
 The two tests are of that wider kind. A program that names other depots was tried beside a holiday too (`HolidayPromiseTest`), and was right.
+
+**An attempt to let a successor join.** We had the catalog admit a depot by itself, above the newest close that it knows, when no depot is open and no program exists. The known-bug test then passed.
+But where a program had relied on the close for ever and was then removed, the successor joined a day below that program's final answer, against G3 (`noSuccessorJoinsBelowAnAnswerOfARemovedProgram`). We undid it.
+A mark that nothing has ever run would make it safe, but only for fleets that have never given an answer.

@@ -16,7 +16,7 @@ We went through the list of all else that has been added to what nodes send. Eac
 A plan that names `WAIT_TIME` only on the shards is one that an old tally node cannot run, so it plans that program again, and [that plan is replaced](w1-old-plans-kept-their-faults.md) after the upgrade.
 
 **The tests.** `OlderBuildsTest`, `OlderBuildsInFleetTest` and their mutants. They play the old node's part, since the tests have no old build.
-We also upgraded a fleet of 08e68a77 on real processes, with such a program and a replacement on the way, and an old site that was paused while the program was added. No node halted. The holiday and the copy of a twin were not run against that build.
+We also upgraded a fleet of 08e68a77 on real processes, with such a program and a replacement on the way, and an old site that was paused while the program was added. No node halted. 
 
 **What it cost.** Those changes wait for the end of an upgrade. An old tally node that has lost its disk has the depots replay their logs, or waits for its upgrade if facts have expired, and a write-off may wait for it too.
 A message that tells a version is up to 18 bytes longer, and the receipt for news one. Earlier builds of version 3 count as older ones.
@@ -25,3 +25,4 @@ A message that tells a version is up to 18 bytes longer, and the receipt for new
 
 - **A new fleet met the guard.** The leader never hears its own build, so it dropped its reply to itself when a change had such a plan, and the change took another 200 ms. That is mended (`OlderBuildsTest`).
 - By reading, no old node holds changes up for ever. One that is removed or written off counts no more, and one that is dead or off counts for ten minutes.
+- **Against 08e68a77 on real processes.** An old tally node lost its disk beside an upgraded twin. It copied no twin, became whole, and gave every answer once the other was killed. A site with one old member closed ahead, was told that it may switch off, and streamed a later fact at once. An old member that takes over during a holiday was not tried.
