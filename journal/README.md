@@ -241,6 +241,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
 - [V4: a call that was cut short did not say so](v4-a-call-cut-short-did-not-say-so.md): its 503 now says that it may have taken effect.
 - [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
+- [P2: evidence outlived its program](p2-evidence-outlived-its-program.md): a lookup first reads the catalog.
 - [P2: a cut-off node served the earlier program of a name](p2-a-name-passed-to-another-program.md): a name is used again only once enough nodes know that it was given up.
 - [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.
 - [M3: Suspicions about versions, tables and promises](m3-versions.md)
@@ -255,6 +256,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D5: The Kafka source skipped records after a power cut](d5-the-source-skipped-records-after-a-power-cut.md)
 - [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
 - [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
+- [`programs compare` missed what an added column changes](compare-missed-what-an-added-column-changes.md)
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
@@ -311,6 +313,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [R2: a new fleet refused programs for facts that it had never had](r2-a-new-fleet-refused-programs-for-expired-facts.md)
 - [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [Two twins erased their states to copy each other](two-twins-erased-their-states-to-copy-each-other.md)
 - [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)

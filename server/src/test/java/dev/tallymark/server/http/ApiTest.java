@@ -63,6 +63,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -665,6 +666,40 @@ class ApiTest {
     assertThat(head(call("GET /v1/seals/s", ""))).contains("200 OK");
     evidence.addAll(Collections.nCopies(1_000, new Tally.NotHereYet()));
     assertThat(head(call("GET /v1/seals/s", ""))).contains("503");
+  }
+
+  @Test
+  void evidenceIsGoneOnceAnotherNodeHasConfirmedTheRemoval() throws Exception {
+    evidence.addAll(Collections.nCopies(2, new Tally.Marks(List.of())));
+    var removed = new AtomicBoolean();
+    catalogOf =
+        fleet ->
+            new Catalog() {
+              @Override
+              public Fleet current() {
+                return fleet;
+              }
+
+              @Override
+              public void watch(Consumer<Fleet> watcher) {}
+
+              @Override
+              public void propose(Change change, Consumer<Outcome> done) {
+                done.accept(Outcome.UNKNOWN);
+              }
+
+              @Override
+              public void refresh(Consumer<Boolean> done) {
+                if (removed.get()) {
+                  evidence.addFirst(new Tally.Gone());
+                }
+                done.accept(true);
+              }
+            };
+    serveTally();
+    assertThat(head(call("GET /v1/seals/s", ""))).contains(" 200 ");
+    removed.set(true);
+    assertThat(head(call("GET /v1/seals/s", ""))).contains(" 410 ");
   }
 
   @Test
