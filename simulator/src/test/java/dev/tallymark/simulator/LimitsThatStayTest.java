@@ -1,5 +1,4 @@
 package dev.tallymark.simulator;
-import dev.tallymark.node.fleet.Deployment;
 
 import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Time;
@@ -60,7 +60,10 @@ class LimitsThatStayTest {
   @Test
   void noSuccessorJoinsBelowAnAnswerOfARemovedProgram() {
     var fleet = new ScriptedFleet(1, 2, 1);
-    Deployment program = fleet.deploy("last", ".decl last(parcel: symbol) .output last last(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.");
+    Deployment program =
+        fleet.deploy(
+            "last",
+            ".decl last(parcel: symbol) .output last last(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.");
     fleet.scan("A", "d000", HOUR, "arrive");
     fleet.close(Time.FOR_EVER, "d000");
     fleet.settle();
