@@ -251,7 +251,7 @@ final class Berth {
       Losses.cures(fleet, overdue).forEach(propose);
       Losses.partlyExpired(fleet, overdue).forEach(resume);
     }
-    if (!overdue.isEmpty()) {
+    if (!overdue.isEmpty() && running.mayGoBack()) {
       goBackFor(running.keptInCheckpoint().stream().filter(overdue::contains).toList());
     }
   }

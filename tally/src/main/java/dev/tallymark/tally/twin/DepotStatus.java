@@ -69,6 +69,11 @@ final class DepotStatus {
                         || source.isClosedAhead());
   }
 
+  /** Whether the depots could now send again all that has come since the last checkpoint. */
+  boolean couldRepeatUnsaved() {
+    return dormant || sources.stream().allMatch(DepotSource::couldRepeatUnsaved);
+  }
+
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
   Meters meters(long program) {
     long undefined = context.place().shard() == 0 ? context.remarks().undefinedResults(program) : 0;

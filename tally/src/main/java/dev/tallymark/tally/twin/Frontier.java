@@ -25,6 +25,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.arrange.RowIntake;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -453,7 +454,7 @@ final class Frontier implements DepotSource.Owner {
    * ask (I8), so it is to be run only when a checkpoint with all that is synced.
    */
   Runnable pledge(long version) {
-    var given = new HashMap<DepotSource, Saved>();
+    var vouchers = new ArrayList<Runnable>();
     for (DepotSource source : sources.values()) {
       // A twin that runs nothing is sent no seals, and needs no part of the log.
       long least =
@@ -461,9 +462,10 @@ final class Frontier implements DepotSource.Owner {
               ? Long.MAX_VALUE
               : Math.min(
                   source.coverage().least(programs.size()), rows.leastPosition(source.depot()));
-      given.put(source, new Saved(version, least));
+      long usual = source.coverage().usual().position();
+      vouchers.add(() -> source.vouchFor(new Saved(version, least), usual));
     }
-    return () -> given.forEach((source, saved) -> source.vouchFor(saved));
+    return () -> vouchers.forEach(Runnable::run);
   }
 
   /** Before it follows. */

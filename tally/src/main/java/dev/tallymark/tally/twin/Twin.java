@@ -331,6 +331,14 @@ public final class Twin {
         : suspendedAlone().stream().filter(savings::hasSaved).toList();
   }
 
+  /**
+   * Whether it could get again all that it would forget by going back to its last checkpoint. A
+   * depot that is silent may have been destroyed, and then only the twins have what it sent.
+   */
+  public boolean mayGoBack() {
+    return frontier.status().couldRepeatUnsaved();
+  }
+
   /** False while a write-off has not chosen this twin's state. */
   public boolean isSettled() {
     return fence.isSettled();
