@@ -346,10 +346,11 @@ public final class Leash {
     room.stopMoving();
   }
 
-  /** Its state has been dropped, and is never touched again. */
+  /** Its engines have been dropped, and are never touched again. */
   public void release() {
     var _ = queue(0);
     excusedRuleBytes = kennel.forRules().exchange(excusedRuleBytes, 0);
+    weighedRuleBytes = 0;
     excusedSlackBytes = kennel.forSlack().exchange(excusedSlackBytes, 0);
     kennel.release(this);
     room.vacate();

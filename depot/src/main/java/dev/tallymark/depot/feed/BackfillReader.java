@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class BackfillReader implements Outlink.Cursor {
   /** About a millisecond, which is how long it can keep the lane's live readers waiting. */
   private static final long WORK_A_TURN = 10_000;
+  private static final long MOST_WAITING_BYTES = 32 << 10;
 
   /** A pass ends this near to the end of a log that keeps growing. The live flow does the rest. */
   private static final int NEAR_ENTRIES = 16;
@@ -154,7 +155,7 @@ final class BackfillReader implements Outlink.Cursor {
         gathered == null ? new FlowWriter(flow, now, () -> turnFuel, traffic) : gathered;
     gathered = writer;
     writer.resume(now);
-    while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
+    while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(flow, writer, fuel)) {
       position = nextOfUse();
       long passed = parts.dispatcher().passed();
       end = passed - end > NEAR_ENTRIES ? passed : end;
@@ -190,8 +191,8 @@ final class BackfillReader implements Outlink.Cursor {
     return Math.max(next, position + 1);
   }
 
-  /** Sends all that the members derive from the current entry, or else nothing. */
-  private boolean step(FlowWriter writer, Fuel fuel) {
+  /** Says whether all that the members derive from the current entry has been sent. */
+  private boolean step(Outflow flow, FlowWriter writer, Fuel fuel) {
     while (!ahead.isEmpty() && ahead.getFirst().from <= position) {
       board(ahead.removeFirst());
     }
@@ -201,7 +202,7 @@ final class BackfillReader implements Outlink.Cursor {
       }
     }
     fuel.spend(Fuel.A_READ + stateful.size());
-    if (!extracts.isReady(position, end, fuel) || !sendHeavy(writer, fuel)) {
+    if (!extracts.isReady(position, end, fuel) || !sendHeavy(flow, writer, fuel)) {
       return false;
     }
     extracts.send(position, writer, fuel);
@@ -224,13 +225,19 @@ final class BackfillReader implements Outlink.Cursor {
   }
 
   /** Sends what the members derive alone, with the extracts that are too heavy to share. */
-  private boolean sendHeavy(FlowWriter writer, Fuel fuel) {
+  private boolean sendHeavy(Outflow flow, FlowWriter writer, Fuel fuel) {
     BitSet heavy = extracts.heavyAt(position);
     if (heavy.isEmpty() || !(log.read(position) instanceof Entry.Facts facts)) {
       return true;
     }
     for (Member member : List.copyOf(riding.values())) {
-      if (!deriveAlone(member, heavy, facts, fuel) && waitsFor(member)) {
+      if (deriveAlone(member, heavy, facts, fuel)) {
+        boolean sent = sendLarge(member, writer);
+        member.program.passedEntry();
+        if (sent && !flow.hasRoomToSpare()) {
+          return false;
+        }
+      } else if (waitsFor(member)) {
         return false;
       }
     }
@@ -239,6 +246,18 @@ final class BackfillReader implements Outlink.Cursor {
       member.alone.clear();
     }
     return true;
+  }
+
+  /** No quota counts what waits here for the other members, so a large derivation does not wait. */
+  private boolean sendLarge(Member member, FlowWriter writer) {
+    boolean sent = false;
+    for (Map.Entry<Program.Read, Derivation> one : member.alone.entrySet()) {
+      if (one.getValue().bytes() > MOST_WAITING_BYTES) {
+        send(one.setValue(Derivation.NOTHING), writer);
+        sent = true;
+      }
+    }
+    return sent;
   }
 
   private boolean deriveAlone(Member member, BitSet heavy, Entry.Facts facts, Fuel fuel) {

@@ -21,6 +21,10 @@ record Derivation(List<List<byte[]>> byShard) {
     return byShard.isEmpty() ? List.of() : byShard.get(shard);
   }
 
+  long bytes() {
+    return byShard.stream().flatMap(List::stream).mapToLong(body -> body.length).sum();
+  }
+
   byte[] encode() {
     return new Out()
         .list(byShard, (bodies, out) -> out.list(bodies, (body, o) -> o.bytes(body)))

@@ -62,6 +62,7 @@ final class Parts {
   private final CostlyPrograms costly;
   private final Carries carries;
   private final DerivationGuard derivationGuard;
+  private final LoneEntries loneEntries;
   private final Dispatcher dispatcher;
   private final Long2ObjectLinkedOpenHashMap<Program> running =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -92,6 +93,7 @@ final class Parts {
     spool = new ExtractSpool(works, extracts);
     costly = new CostlyPrograms(works.host().clock(), extracts, running.values());
     carries = new Carries(works);
+    loneEntries = new LoneEntries(kennel);
     derivationGuard =
         new DerivationGuard(works.host().clock(), works.host().disk().scratch(), works.lane());
     dispatcher = new Dispatcher(works, again);
@@ -166,6 +168,10 @@ final class Parts {
 
   DerivationGuard derivationGuard() {
     return derivationGuard;
+  }
+
+  LoneEntries loneEntries() {
+    return loneEntries;
   }
 
   CostlyPrograms costly() {

@@ -138,9 +138,26 @@ final class Program implements Berth {
   StatelessPart alone(Read read) {
     if (read.alone == null) {
       parts.dropLoneEnginesOfStopped();
-      read.alone = new StatelessPart(works, read.extract.form(), read.send, this);
+      read.alone = new StatelessPart(works, read.extract.form(), read.send, this, parts.loneEntries());
     }
     return read.alone;
+  }
+
+  /**
+   * A reader has taken all that follows from an entry. Where room is short, a program that keeps
+   * no state then gives back what its lone engines have taken.
+   */
+  void passedEntry() {
+    if (stateful == null
+        && leash != null
+        && parts.loneEntries().isRoomShort()
+        && lone().anyMatch(StatelessPart::hasGrown)
+        && lone().allMatch(StatelessPart::isIdle)) {
+      lone().forEach(StatelessPart::shed);
+      leash.release();
+      var _ = weighGuards();
+      weigh();
+    }
   }
 
   /** Gives time to the extracts that it evaluates alone. */

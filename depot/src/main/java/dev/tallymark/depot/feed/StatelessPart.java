@@ -20,10 +20,16 @@ final class StatelessPart {
   private static final long WORK_A_TURN = 32_000;
   private static final long NONE = -1;
 
+  /** An engine is quickly made again, compared with the evaluation of an entry of this size. */
+  private static final long LARGE_ENTRY_BYTES = 32 << 10;
+
   private record Known(long position, Derivation derived, long bytes) {
     static final Known NOTHING = new Known(NONE, Derivation.NOTHING, 0);
   }
 
+  private final Works works;
+  private final Form form;
+  private final LoneEntries entries;
   private final Unclaimed unclaimed;
   private final Berth berth;
   private final Leash leash;
@@ -39,7 +45,14 @@ final class StatelessPart {
   /** Kept apart, so that a twin elsewhere in the log cannot displace it before it is fetched. */
   private Known lastSlow = Known.NOTHING;
 
-  StatelessPart(Works works, Form form, int send, Berth berth) {
+  private boolean lastSlowIsAwaited;
+  private long newEngineBytes;
+  private boolean hasGrown;
+
+  StatelessPart(Works works, Form form, int send, Berth berth, LoneEntries entries) {
+    this.works = works;
+    this.form = form;
+    this.entries = entries;
     unclaimed = works.unclaimed();
     this.berth = berth;
     leash = berth.leash();
@@ -47,28 +60,35 @@ final class StatelessPart {
     repeats = new Repeats(fitting.stage(), works.room());
     collector = new Derivation.Collector(berth.id(), List.of(send), fitting.stage(), works);
     undefined = new Undefined(works.log().length());
-    engine =
-        leash
-            .create(works.setup(fitting, berth.since()), leash.metered(this::collect))
-            .orElse(null);
+    makeEngine(fitting);
   }
 
   /** Empty if that is not known yet, or never will be. */
   Optional<Derivation> at(long position, Entry.Facts entry, Fuel fuel) {
-    if (engine == null) {
+    if (engine == null && leash.stopped().isPresent()) {
       return Optional.empty();
     }
     if (position == lastSlow.position) {
+      lastSlowIsAwaited = false;
       return Optional.of(lastSlow.derived);
     }
     if (unclaimed.claim(this, position) instanceof Derivation kept) {
       return Optional.of(kept);
     }
-    if (underWay != null || !hasTime()) {
+    if (underWay != null || !hasTime() || !entries.admitAnother()) {
       berth.wake();
       return Optional.empty();
     }
+    if (engine == null) {
+      makeEngine(works.fit(form));
+    }
+    if (engine == null) {
+      return Optional.empty();
+    }
 
+    long entryBytes = entry.rows().stream().mapToLong(row -> row.length).sum();
+    hasGrown |= entryBytes > Math.max(LARGE_ENTRY_BYTES, newEngineBytes);
+    entries.begun(this, leash, entryBytes);
     underWay = new Repeats.Reading(position);
     for (byte[] row : entry.rows()) {
       engine.fact(entry.stream(), row);
@@ -84,11 +104,31 @@ final class StatelessPart {
   /** Works for a while. If there is more to do, it asks its berth to wake it again. */
   void work() {
     if (engine != null && underWay != null) {
-      evaluate(engine).ifPresent(known -> lastSlow = known);
+      evaluate(engine).ifPresent(this::keepSlow);
     }
   }
 
+  /** Whether it has nothing under way, and nothing that a twin has yet to come for. */
+  boolean isIdle() {
+    return underWay == null && !lastSlowIsAwaited;
+  }
+
+  /** Whether an entry has made its engine much larger than a new one. */
+  boolean hasGrown() {
+    return hasGrown;
+  }
+
+  /** Only while it is idle. It makes another engine when it next needs one. */
+  void shed() {
+    if (lastSlow.position != NONE) {
+      unclaimed.keep(this, lastSlow.position, lastSlow.derived, lastSlow.bytes);
+    }
+    drop();
+  }
+
   void drop() {
+    entries.ended(this);
+    hasGrown = false;
     engine = null;
     collector.take();
     repeats.forget();
@@ -101,6 +141,20 @@ final class StatelessPart {
 
   long undefinedResults() {
     return undefined.count();
+  }
+
+  private void makeEngine(Fitting fitting) {
+    engine =
+        leash
+            .create(works.setup(fitting, berth.since()), leash.metered(this::collect))
+            .orElse(null);
+    newEngineBytes = engine == null ? 0 : engine.stateBytes();
+    undefinedBefore = 0;
+  }
+
+  private void keepSlow(Known known) {
+    lastSlow = known;
+    lastSlowIsAwaited = true;
   }
 
   private Optional<Known> evaluate(Engine engine) {
@@ -119,6 +173,7 @@ final class StatelessPart {
     undefinedBefore = engine.undefinedResults();
     long bytes = collector.bytes();
     underWay = null;
+    entries.ended(this);
     return Optional.of(new Known(position, collector.take(), bytes));
   }
 

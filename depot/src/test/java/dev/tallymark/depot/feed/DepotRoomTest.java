@@ -92,6 +92,25 @@ class DepotRoomTest {
     assertThat(parts.suspended()).hasSize(1);
   }
 
+  /** Its memory no longer counts once it is stopped, and a turn may make many more engines. */
+  @Test
+  void aStoppedProgramLosesItsLoneEngineBeforeAnotherIsMade() {
+    add(HEAD + "o(t) :- s(_, t, n), n != -1.");
+    add(HEAD + "o(t) :- s(_, t, n), n != -2.");
+    Parts parts = run(kennel(), 2);
+    Program stopped = requireNonNull(parts.running(fleet.version() - 1));
+    Program other = requireNonNull(parts.running(fleet.version()));
+    StatelessPart part = stopped.alone(stopped.reads().getFirst());
+    var entry = (Entry.Facts) new OneEntry(20_000).read(0);
+    var _ = part.at(0, entry, parts.fuel(1));
+    assertThat(part.bytes()).isPositive();
+
+    stopped.leash().stop("another needs its room");
+    var _ = other.alone(other.reads().getFirst());
+
+    assertThat(part.bytes()).isZero();
+  }
+
   private static Kennel kennel() {
     return new Kennel(GENESIS.quotas(), 10 << 20);
   }
