@@ -289,6 +289,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
 - [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.
 - [N19: rules and emptied tables ended depots](n19-rules-and-empty-tables-ended-depots.md): small arrays, compiled rules, guards and restored state.
+- [P8: one wide batch got programs suspended that keep nothing](p8-a-wide-batch-suspended-its-readers.md): they take turns at it, and give its room back.
 - [X5: answers and the audit log filled disks](x5-answers-filled-every-disk.md): nothing looked at the free space.
 - [X6: protected values were read by guessing](x6-protected-values-were-read-by-guessing.md): guesses were bounded for one program only, and a cap saw only whole values.
 - [X7: `why` used up the critical program's cap](x7-why-used-up-a-programs-cap.md): a question was charged to the program that it was about.

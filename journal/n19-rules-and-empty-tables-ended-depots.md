@@ -23,3 +23,6 @@ Three relatives were found by reading, and each has a test:
 
 These ended no node, with 128 MiB at the depots and 256 at the tally nodes, and a restart of one of each in the middle: large constant and computed patterns, 150 time zones in a program, ranges of 200,000 symbols,
 rows of 600 columns, symbols of 60 KB as parcels and as keys, 1,200 arrangements, 200,000 short windows, chains of 30 negations, 5,000 nested containers, a backlog of 400,000 facts, 1,500 subscribers that read nothing, 400 programs with long answers, and three lanes that each took the quota in turn.
+
+Ordinary use suspended nothing after the change: 3,011 of the benchmark's programs on two depots with three hours of history and tally heaps of 1 GiB, `spill --seed 42`, and `backlog --seed 51`, once each.
+By reading, no table or filter is dropped without taking its small array off the count. The prompt freeing of a stopped program's engines now has a test in `DepotRoomTest`, and a mutant. [A wide batch](p8-a-wide-batch-suspended-its-readers.md) was a further bug.

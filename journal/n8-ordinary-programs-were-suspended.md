@@ -36,3 +36,14 @@ Beyond the first MiB, those of up to 128 KiB now lie in pages (`LongTexts`, `Lon
 
 **The twin that resumes a program.** With two shards, answers ahead of `progress`, rows that waited across it, and a restart at six moments around the resumption, a subscriber's old cursor got each further answer once at both nodes (`NeedlessSuspensionTest`).
 By reading, it takes the steps of a new plan, and a poll that too few nodes answer ends in a refusal. Nothing was found.
+
+**Going back forgot what a destroyed site had sent.** A site was destroyed, both twins then went back to checkpoints that were hours old, and it was written off. A third program, which neither had suspended, gave false alerts, labeled `written_off`, for scans that both twins had held.
+A twin now goes back only if each depot is within reach, or has sent nothing since that checkpoint (`KeptCheckpointFaultsTest` and a mutant). The cost is that they heal only after such a depot is back.
+A site that is destroyed while both twins catch up, or just as both crash, still costs what they had not saved. With kept checkpoints that can be far more than the usual ten seconds.
+
+The same test tries a lost disk, a power cut of both, a long absence, a short disk, a removal and a move of both shards while the checkpoints are kept. Those found nothing.
+
+**The watchdog of the changed test.** The change is right. On real processes, with facts expired and a verdict on each twin's disk for another program, both lifted it and went back within 40 s. Expiry went on, and one twin alone then gave every answer.
+By reading, a program that ends both twins is not tried again, since it is suspended everywhere. One that ends only one is tried eight times in the first day and weekly in the end, and never if the trial cannot be counted on the disk.
+
+**Long symbols.** By reading, every user of a paged text goes by its length and not by its array, and pays fuel by that length. Nothing was found.

@@ -24,6 +24,9 @@ In a fleet on a manual clock, a scanner's token could still close 1,000 years ah
 
 **Cost.** Played traffic that runs further ahead needs the founding token or the admin's. So does a Kafka source that plays it.
 
+**Attempts to break it.** By reading, no documented use meets the bound: `ingest`, `bench` and `chaos` take the founding token, and the examples close in the past.
+But the founding token is known by its name and by never expiring, so a scanner's token that was issued just so passed for it. That name now gets 400 for a token that never expires (`AbuseIT`). One that was issued earlier keeps its powers until it is revoked.
+
 ## What stays open
 In a fleet whose clock is manual, the founding token can still close its depot for ever (`AbuseIT`, as a known bug). Whoever plays recorded traffic ends its input with exactly that call and that token, and the reproductions of D6 and N2 require its 200.
 Nothing in the request or the fleet tells a thief's call from theirs, so no rule can refuse the one and take the other. The operator can keep that token from the scanners, or revoke it.

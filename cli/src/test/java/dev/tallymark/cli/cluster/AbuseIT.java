@@ -89,6 +89,13 @@ class AbuseIT {
   }
 
   @Test
+  void norPassForTheFoundingTokenByItsName() throws Exception {
+    String body = "{\"name\": \"%s\", \"role\": \"depot\", \"depot\": \"d000\", \"expires\": null}";
+    admin.insist("POST", "/v1/tokens", body.formatted("d000")).is(400);
+    admin.insist("POST", "/v1/tokens", body.formatted("d000-scanners")).is(201);
+  }
+
+  @Test
   void norCloseItFarAheadUnderAManualClock() throws Exception {
     Node depot = cluster.node("d000-a");
     Node scanner = depot.as(token("scanner-8", "\"depot\", \"depot\": \"d000\""));

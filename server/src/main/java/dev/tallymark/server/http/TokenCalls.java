@@ -61,6 +61,11 @@ final class TokenCalls {
           if (bearer.name().equals(Bearer.ADMIN) && !bearer.isAdmin()) {
             throw new Problem(400, "The name `admin` is for an admin's token. Choose another.");
           }
+          if (bearer.equals(Bearer.forEver(bearer.name(), new Grant.Depot(bearer.name())))) {
+            throw new Problem(
+                400,
+                "A token with its depot's name that never expires would pass for the one that the depot was founded with. Choose another name.");
+          }
           String token = Tokens.fresh();
           String hash = Tokens.hash(token);
           exchange.remarks().set("token", json(hash, bearer));
