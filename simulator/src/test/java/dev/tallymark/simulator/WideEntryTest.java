@@ -57,14 +57,18 @@ class WideEntryTest {
   }
 
   private void scanWideBatch() {
-    List<String> parcels = IntStream.range(0, PARCELS).mapToObj(i -> i + "P".repeat(2_000)).toList();
+    List<String> parcels =
+        IntStream.range(0, PARCELS).mapToObj(i -> i + "P".repeat(2_000)).toList();
     fleet.scans(parcels, "d000", 1, "arrive");
     fleet.close(HOUR, "d000");
   }
 
   private void assertAllAnswer(Collection<Deployment> programs) {
     fleet.world.run(20_000);
-    assertThat(programs.stream().filter(one -> fleet.tally("t0").node().suspended(one).isPresent()).count())
+    assertThat(
+            programs.stream()
+                .filter(one -> fleet.tally("t0").node().suspended(one).isPresent())
+                .count())
         .as("programs that are suspended")
         .isZero();
     for (Deployment program : programs) {

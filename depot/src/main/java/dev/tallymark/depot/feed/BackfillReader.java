@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class BackfillReader implements Outlink.Cursor {
   /** About a millisecond, which is how long it can keep the lane's live readers waiting. */
   private static final long WORK_A_TURN = 10_000;
+
   private static final long MOST_WAITING_BYTES = 32 << 10;
 
   /** A pass ends this near to the end of a log that keeps growing. The live flow does the rest. */

@@ -138,14 +138,15 @@ final class Program implements Berth {
   StatelessPart alone(Read read) {
     if (read.alone == null) {
       parts.dropLoneEnginesOfStopped();
-      read.alone = new StatelessPart(works, read.extract.form(), read.send, this, parts.loneEntries());
+      read.alone =
+          new StatelessPart(works, read.extract.form(), read.send, this, parts.loneEntries());
     }
     return read.alone;
   }
 
   /**
-   * A reader has taken all that follows from an entry. Where room is short, a program that keeps
-   * no state then gives back what its lone engines have taken.
+   * A reader has taken all that follows from an entry. Where room is short, a program that keeps no
+   * state then gives back what its lone engines have taken.
    */
   void passedEntry() {
     if (stateful == null
