@@ -208,6 +208,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [B7: waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
 - [A start lost rows that wait for nobody](a-start-lost-rows-that-wait-for-nobody.md)
 - [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
+- [`why` was refused for some rules with ticks](why-was-refused-around-ticks.md)
 - [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)

@@ -11,3 +11,5 @@ A threshold that holds with no fact, and a wait that may have no time, no longer
 **Test.** `StartTest.aRowThatWaitsForNobodyComesAfterAnyStart`.
 
 **Cost.** Those two kinds of rule are planned with guards for a start. A plan that an earlier build stored is [made again](w1-old-plans-kept-their-faults.md).
+
+**Attempts to break it.** Random programs with empty and whole tables were run with a start and an end, alone and in simulated fleets that a depot joined. No row was lost.

@@ -56,3 +56,12 @@ Under a plan without the field, a stage that passes ticks on keeps to the old li
 **Cost.** Such a program starts again if it is added during an upgrade. It then keeps the longer waits until it is planned again, as does one that is deployed already.
 
 The two cases of `values.cases` that read `zone(d, _)` now expect a group. Their rows and their times are the same, so they are as strict.
+
+After the fix, the same upgrade gave the right counts. These found nothing more:
+
+- About 200 random programs with whole tables that were empty, short, or listed an unknown depot. We ran the plans of commit 5acff63e and of this build on this engine. Both agreed with the oracle, and where a plan's stamps did not vary from run to run, both gave the same. About 60 more ran with a start, an end, or both.
+- About 1,000 simulated fleets with several random programs each. In most a depot joined on the way, and in all a stream and a table gained a column.
+
+Depots that leave or are written off, and tables that are replaced, were only read for: a whole table takes the same path there as any other group.
+
+For `hop`, a program could keep the longer stamps if it was deployed before the change, and get the shorter wait otherwise. Each later run and version of it would have to carry that mark, and a run that lost it would lose rows. We did not build that.

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.lookback.FirstFact;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.Program;
@@ -28,6 +29,21 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
     return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
         .then(run -> plan(run, layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
+  }
+
+  /**
+   * The same for rules that are parts of an accepted program, and may lack the wait for a tick.
+   * Their rows are true, but one that rests on a tick may be missing when the question ends.
+   */
+  public static Result<QuestionPlan> withLooseTicks(
+      Program parts, Layout layout, StartPoint asked, long expiredThrough) {
+    return Analyzer.analyzeGuarded(ScopedProgram.of(parts, asked.scope()))
+        .then(
+            analysis ->
+                plan(
+                    new Compiler.Run(analysis, analysis, asked),
+                    layout,
+                    kept(analysis, asked, expiredThrough)));
   }
 
   private static Result<QuestionPlan> plan(Compiler.Run run, Layout layout, StartPoint covered) {

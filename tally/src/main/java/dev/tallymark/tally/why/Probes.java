@@ -43,8 +43,20 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    Caller.Accepted plan =
-        caller.accept(source, layout -> QuestionPlan.of(probe, layout, facts, expiredThrough));
+    return run(
+        caller.accept(source, layout -> QuestionPlan.of(probe, layout, facts, expiredThrough)),
+        enough);
+  }
+
+  /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
+  Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
+    return run(
+        caller.accept(
+            source, layout -> QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)),
+        enough);
+  }
+
+  private Outcome run(Caller.Accepted plan, Predicate<ProbeRows> enough) {
     // A probe's source has no rules. Nothing may take the program's own for it.
     // Once the program is removed, no depot discloses on its account but for the probe itself.
     boolean isDeployed =

@@ -26,10 +26,12 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Explains one row of a program's output. It is for one call, on the thread of its caller. */
@@ -145,11 +147,21 @@ public final class Why {
       VerdictProbe probe =
           probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row));
       caller.charge(probes.compute(() -> guessesOf(probe)));
-      Probes.Outcome outcome =
-          probes.run(
-              probe.program(),
-              namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough(),
-              rows -> isDerivedByThisVersion(probe, rows) || rows.size() > MAX_VERDICT_ROWS);
+      long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
+      Predicate<ProbeRows> enough =
+          rows -> isDerivedByThisVersion(probe, rows) || rows.size() > MAX_VERDICT_ROWS;
+      Optional<QuestionFailed> looseTicks = Optional.empty();
+      Probes.Outcome ran;
+      try {
+        ran = probes.run(probe.program(), expired, enough);
+      } catch (QuestionFailed failed) {
+        if (failed.diagnostics().stream().noneMatch(it -> it.code().equals("tick-without-need"))) {
+          throw failed;
+        }
+        looseTicks = Optional.of(failed);
+        ran = probes.runWithLooseTicks(probe.program(), expired, enough);
+      }
+      Probes.Outcome outcome = ran;
       answers = probe.answers(outcome.rows());
       if (!answers.isEmpty() && !isDerivedByThisVersion(probe, outcome.rows())) {
         return byEarlierVersion(probe, probe.stamp(outcome.rows()), output, row, log);
@@ -166,6 +178,9 @@ public final class Why {
           }
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
           Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
+          if (isRuledOut(absent) && looseTicks.isPresent()) {
+            throw looseTicks.get();
+          }
           if (isRuledOut(absent) && ticks.leavesOutLaterTicks()) {
             throw tooMany("ticks");
           }

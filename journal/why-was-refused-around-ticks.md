@@ -1,0 +1,14 @@
+# `why` was refused for some rules with ticks
+
+**How it showed.** On random programs with many ticks, `why` was refused for 13 of 476 rows. Four of them got `tick-without-need`, though the program itself was accepted.
+
+**Cause.** A probe takes a rule apart. A tick inside a count may then be left without the negation whose wait made it lawful.
+
+**Fix, in part.** Such a probe is planned again without that check. All its rows are true, so it shows that a row is derived, or that it waits. It cannot show that a row is ruled out, since a tick that the row rests on may not have been made yet. That verdict is still refused, as it was for three of the four, and `WhyOfInnerTicksTest` pins it.
+To give it, `why` would have to know how far each shard has made the probe's ticks.
+
+Eight others were told that the row has too many ticks to look through. That refusal keeps the next tick from speaking for all later ones, and we left it. One probe would have put blinded values in order.
+
+**Test.** `WhyOfInnerTicksTest`.
+
+**Cost.** Those probes are compiled twice.
