@@ -257,6 +257,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D5: The Kafka source skipped records after a power cut](d5-the-source-skipped-records-after-a-power-cut.md)
 - [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
 - [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
+- [`programs compare` missed what an added column changes](compare-missed-what-an-added-column-changes.md)
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
@@ -313,6 +314,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [R2: a new fleet refused programs for facts that it had never had](r2-a-new-fleet-refused-programs-for-expired-facts.md)
 - [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [Two twins erased their states to copy each other](two-twins-erased-their-states-to-copy-each-other.md)
 - [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
