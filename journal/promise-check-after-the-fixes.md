@@ -106,9 +106,9 @@ The slow subscription to a short-lived program hid a bug of the product. On 1889
 In `wall`, a window was shortened 3 s before the end. Three rows fell between the two versions, and became final 1 to 2,000 ms after the `progress` at which the last reader of t0 left. The wall clock went on, later readers got them, and the judge missed them at t0.
 It now demands such a row of each last reader whose `progress` covers it. The same record then has no finding, and has one if the row is taken from a reader that had come that far. Nobody else has read this change yet.
 
-## Why `bin/test` runs none of these
+## Why `bin/test` ran none of these
 
-Every scenario demands things within seconds of real time. `splits` has no fault but a cut, is among the shortest, and still failed under load in its one run.
+It [now runs two](checks-from-outside-a-second-time.md#the-other-checks). Every scenario demands things within seconds of real time. `splits` has no fault but a cut, is among the shortest, and still failed under load in its one run.
 To show that a scenario fails less than once in a hundred takes some 300 runs under load, which we did not make. A single such failure would refuse a good commit.
 
 ## The last runs
@@ -118,4 +118,4 @@ To show that a scenario fails less than once in a hundred takes some 300 runs un
 | 02fc6616 | 704 | the promise check's `memory` and `connectors`; power cuts, the differential comparison, and `splits` | passed |
 | 34d5483c, which has the last fix | 711 | the promise check's `versions`, `retention`, `wall`, `restores`, `write-off`, `upgrade`, `disks` and `clocks` | no finding. The other seven scenarios were not run |
 
-The check now reports [a node that serves the earlier holder of a name](p2-a-stale-node-described-programs.md). That bug is open, so a run that meets it exits with 1. These did not.
+The check now reports [a node that serves the earlier holder of a name](p2-a-stale-node-described-programs.md). These runs did not meet it, and it has been fixed since. [Later runs](checks-from-outside-a-second-time.md) have an entry of their own.

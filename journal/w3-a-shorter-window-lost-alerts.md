@@ -74,4 +74,4 @@ It accepts a row only under a version whose own rules stamp it within that versi
 The moment and the need do not enter that test, and every `T` has such rows. So that check passes only if they are lost, which is W3, or if every shorter window is refused, which is allowed only where nothing else can be done. V1 says that a row which both versions derive comes once.
 In three kept records all 448 of its findings were such rows: the labeled version derived each before its beginning, an earlier one derived it within the labeled one's time, and no version derived it in its own. It found nothing else.
 The present check accepts such a row only if both versions derive it, demands the needs of both in its seal, and holds it to the closes of both. It also demands these rows, and no longer excuses one from before a start. So it is stricter in all else.
-It demands them only between neighbouring sources, for rows with the column `at`. The simulator demands them for every output of which the reply does not warn.
+It demands those with the column `at`, also across tables, and across several versions if each derives them. The simulator demands them for every output of which the reply does not warn.
