@@ -52,6 +52,8 @@ It has 29 new forgeries. Each of the 149 was caught. Three found nothing to forg
 **`bin/test` now runs `interface` and `splits`** (M4). They place their facts by hand, and measure no time. Each passed all of 13 runs, at a load of 70 to 145. That does not show that they fail less than once in a hundred.
 The other scenarios take one to five minutes each, and their faults depend on the machine's timing.
 
+In a fresh clone of b4b38e0b, `bin/tallymark demo` exited with 0, and `bin/test` began to build; we stopped it there. The README's "By hand" gave its alert at 5acff63e.
+
 ## Faults of the checks
 
 Nobody else has read these changes yet.
