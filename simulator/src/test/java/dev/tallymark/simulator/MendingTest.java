@@ -41,13 +41,20 @@ class MendingTest {
 
   @Test
   void aSiteWithDamagedStoresDoesNotPassForANewOneWhenTheCatalogIsLostToo() {
-    scanAll();
-    site("d000").forEach(node -> condemn(node, entry(3)));
+    ScriptedFleet real = ScriptedFleet.withRealCatalog(1, 2);
+    real.world.run(10_000);
+    real.scan("p", "d000", HOUR, "arrive");
+    for (String node : site("d000")) {
+      real.member(node).disk().keepAsDamaged(entry(0));
+      real.member(node).wipe();
+    }
     List<String> tallies = List.of("t0", "t1");
-    tallies.forEach(node -> fleet.tally(node).wipe());
-    tallies.forEach(node -> fleet.tally(node).start());
+    tallies.forEach(node -> real.tally(node).wipe());
+    tallies.forEach(node -> real.tally(node).start());
+    site("d000").forEach(node -> real.member(node).start());
+    real.world.run(30_000);
 
-    expectStopped();
+    assertThat(real.member("d000-a").node().health().toString()).contains("every copy is lost");
   }
 
   @Test
