@@ -132,6 +132,24 @@ class KeptCheckpointFaultsTest {
   }
 
   @Test
+  @KnownBug("alerts for scans that both twins had held")
+  void aSiteIsDestroyedJustAsBothCrash() {
+    fleet.world.run(60_000);
+    site("d001").forEach(node -> fleet.member(node).crash());
+    TWINS.forEach(node -> fleet.tally(node).crash());
+    TWINS.forEach(node -> fleet.tally(node).start());
+    endFault();
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(60_000);
+    fleet.close(100 * HOUR, "d000");
+    fleet.world.run(60_000);
+
+    assertThat(alerts("t0", "bystander"))
+        .as("alerts for scans that both twins had held")
+        .containsExactlyInAnyOrderElementsOf(parcels);
+  }
+
+  @Test
   void aDepotThatHasSentNothingSinceTheirCheckpointsDoesNotKeepThemFromGoingBack() {
     assertHealed("first", "second", "bystander");
     fleet.tally("t0").start();
