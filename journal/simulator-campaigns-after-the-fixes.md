@@ -32,6 +32,11 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 | fba4b4f4 | 625000, 2025000, 10025000, 20025000 | 715 | 2: a refusal (1), a fresh image (18) | 1.60 s |
 | d70bfe2d, with replacements in half of the seeds | 626000, 2026000, 10026000, 20026000 | 853 | 5: two refusals (1), three suspensions (19) | 1.93 s |
 | a6a4fb7d, with (18) mended and 0877b06d | 627000, 2027000, 10027000, 20027000 | 1,025 | 6: five suspensions (19), a refusal (1) | 1.68 s |
+| 4899af06 | 627300, 2027300, 10027300, 20027300 | 1,076 | 0 | 1.43 s |
+| bf119a8e | 0, drills, 20000000 | 560 | 0 | 2.19 s |
+| bf119a8e | 627650, 2027650, 10027650, 20027650 | 437 | 0 | 1.99 s |
+| 067c9011 | 627800, 2027800, 10027800, 20027800 | 712 | 1 refusal (1), seed 2027939 | 1.79 s |
+| 1fb02115 | 628100, 2028100, 10028100, 20028100 | 674 | 1 refusal (1), seed 10028180 | 1.78 s |
 
 1. **The product, open in part.** Rules that are accepted alone could not be planned beside their predecessor or with an end: too complex, or blinded and open values in one column. The replacement, table or deploy gets 422, and nothing changes. See [W3](w3-a-shorter-window-lost-alerts.md).
 2. The simulator drew a late starter without the compiler's budget, and took over two minutes on it.
@@ -51,4 +56,6 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 16. The simulator planned a source with no `start` that is accepted only with one. [The model now leaves out its unused rules](m4-the-simulators-excuses.md#the-third-reading).
 17. [A name is used again only with half of the open sites](p2-a-name-passed-to-another-program.md), and the only open one was silent. That is a cost of that fix, which the drill now allows.
 18. **The product, fixed:** [machines that went back to before their log was registered acknowledged a fact](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).
-19. **The product, open:** the guard against the plans of earlier builds suspends a program whose plan is right (seeds 627136, 627231, 2027038, 2027156 and 20027109). By reading, the other planner had left its local work at the depots, and the guard compares its waits only with those of a plan for the shards.
+19. **The product, not seen from 4899af06 on:** the guard against the plans of earlier builds suspended a program whose plan is right (seeds 627136, 627231, 2027038, 2027156 and 20027109). By reading, the other planner had left its local work at the depots, and the guard compares its waits only with those of a plan for the shards.
+
+The next unused seeds are 628300, 2028300, 10028300 and 20028300.
