@@ -1,11 +1,16 @@
 # Q1: a question was done without its answers
 
-**This is open.** No fix has been tried, and it has no test in `bin/test` yet.
-
 **How it showed.** In the promise check's `roster`, with seed 819, a question about a table gave the founding rows alone, with a `through` of null. It needs no fault:
 
 1. Found a fleet of two depots with a manual clock, and close d001 for ever.
 2. Add a stream to the schema. Send d000 a fact of it at 5, and close d000 through 100.
 3. Ask for that stream's facts, with no `through`. The reply is only `{"done":true}`. With `through=100` it has the fact.
 
-**Likely cause.** `Ask.closedThrough` takes the least close in the depots' replies. A new stream begins closed as far as a depot's others (G2), but d001's reply seems to have no close for it. A question that reads no stream goes by all of them.
+**The cause.** A new stream begins closed as far as a depot's others (G2), and its log does not mention that stream until its next close. `DepotPoll` took a stream that a reply lacked for one that had never been closed, so the question ended before the first fact.
+Any depot that had not closed since the stream was added did this, and not only one that had left. A question that reads no stream goes by all of them.
+
+**The fix.** `LogEnd.closeOf` follows the rule of `Mark.of`. `RestartRecovery` had the same mistake, which lowered the progress that a restarted node must regain before it vouches for a replacement. It uses the same method now.
+
+**The test.** `QuestionsOfAddedStreamsTest`, which fails without the fix. The relative in `RestartRecovery` was found by reading, and has no test. Nobody else has tried to break this fix.
+
+**What it cost.** Nothing.

@@ -409,14 +409,14 @@ final class RestartRecovery {
     if (!site.isOpen()) {
       return Time.FOR_EVER;
     }
-    List<Long> closes = requireNonNull(ends.get(site.depot())).closes();
-    long logged = stream < closes.size() ? closes.get(stream) : Time.NEVER;
+    LogEnd end = requireNonNull(ends.get(site.depot()));
+    long logged = end.closeOf(stream);
     if (genesis.fleet().sites().containsKey(site.depot())) {
       return logged;
     }
     // A newcomer may reply before its first closes are committed. Progress came so far without it.
     long first = firstClose(site, stream);
-    boolean hasClosed = closes.stream().anyMatch(close -> close != Time.NEVER);
+    boolean hasClosed = end.closes().stream().anyMatch(close -> close != Time.NEVER);
     return hasClosed && first != Time.FOR_EVER ? logged : first;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -21,6 +22,11 @@ public record LogEnd(long round, long position, List<Long> closes, long horizon,
 
   public static long decodeRequest(byte[] body) {
     return new In(body).fixed();
+  }
+
+  /** A stream that was added since the depot's last close is closed as {@link Mark#of} says. */
+  public long closeOf(int stream) {
+    return Mark.of(closes.stream().map(close -> new Mark(close, 0)).toList(), stream).through();
   }
 
   public byte[] encode() {

@@ -136,7 +136,7 @@ final class DepotPoll {
 
   private static long closeOf(Round round, String depot, int stream) {
     if (round.replies.get(depot) instanceof LogEnd end) {
-      return stream < end.closes().size() ? end.closes().get(stream) : Time.NEVER;
+      return end.closeOf(stream);
     }
     boolean writtenOff = !round.missing.containsKey(depot);
     return writtenOff ? Time.FOR_EVER : Time.NEVER;
