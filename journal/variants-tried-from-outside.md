@@ -16,3 +16,5 @@ Someone who wrote none of the fixes looked for their relatives on real processes
 
 **A second person** went on from there, and found [a passing error that emptied a fleet](d1-one-io-error-condemned-a-store.md), [a question that was narrowed between two tries](w15-clients-passed-a-part-off-as-the-whole.md), and mended [`programs compare`](compare-missed-what-an-added-column-changes.md).
 The cases that first showed X2, X4, N4, W15, W17 and D11 were run again, and all 24 held.
+With the fixes taken out, `FoundingDigestsTest`, `FactFilesTest`, `LongBlindedValuesTest`, `YoungGenerationTest`, `LongDefaultsIT` (at its trial), and the new tests in `PartialResultsIT` (at `ask`) and `LongRepliesIT` failed. Those in `AbuseIT` and `CommandsIT` were not shown to.
+The connectors and the clients were read once more, and still not run under faults. Nor was state of millions of rows.
