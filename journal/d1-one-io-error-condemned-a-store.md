@@ -46,4 +46,4 @@ In the last, `access` failed with EACCES while the nodes opened their stores. Al
 
 **Tests.** `PassingErrorsTest` and `MendingTest`.
 
-**Cost.** Such a site stops until its facts have been salvaged and the damaged stores moved away. If the owner's disk is empty as well, or its damaged store is unreadable where it says so, a fleet that has lost every copy of its catalog still passes for a new one.
+**Cost.** Such a site stops until its facts have been salvaged and the damaged stores moved away. If the owner's disk is empty as well, or its damaged store is unreadable where it says so, a fleet that has lost every copy of its catalog still passes for a new one. No fix for that has been tried, and `MendingTest` pins it.

@@ -58,6 +58,25 @@ class MendingTest {
   }
 
   @Test
+  @KnownBug("a site whose replica has a damaged store")
+  void norDoesOneWhoseOwnerHasAnEmptyDisk() {
+    ScriptedFleet real = ScriptedFleet.withRealCatalog(1, 2);
+    real.world.run(10_000);
+    real.scan("p", "d000", HOUR, "arrive");
+    real.member("d000-b").disk().keepAsDamaged(entry(0));
+    site("d000").forEach(node -> real.member(node).wipe());
+    List<String> tallies = List.of("t0", "t1");
+    tallies.forEach(node -> real.tally(node).wipe());
+    tallies.forEach(node -> real.tally(node).start());
+    site("d000").forEach(node -> real.member(node).start());
+    real.world.run(30_000);
+
+    assertThat(real.member("d000-a").node().health().toString())
+        .as("a site whose replica has a damaged store")
+        .contains("every copy is lost");
+  }
+
+  @Test
   void anEntryWithoutAChecksumIsTakenIfItsDigestIsRight() {
     scanAll();
     fleet.member("d000-a").disk().keepAsDamaged(entry(9), whole -> List.of(flipped(whole), whole));
