@@ -14,3 +14,8 @@ Any depot that had not closed since the stream was added did this, and not only 
 **The test.** `QuestionsOfAddedStreamsTest`, which fails without the fix. The relative in `RestartRecovery` was found by reading, and has no test. Nobody else has tried to break this fix.
 
 **What it cost.** Nothing.
+
+## A relative that is open
+
+At cb25f974, the promise check's `connectors` with seed 830 got the same reply for a question about a table, while d003 was joining.
+The likely cause is that `DepotPoll` takes a newcomer that has not closed yet for one that is closed nowhere, and ignores the time at which it joined. `RestartRecovery.closeOf` does allow for that. No fix has been tried, and it has no test.

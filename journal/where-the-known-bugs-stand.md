@@ -1,6 +1,6 @@
 # Where the known bugs stand
 
-A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run five times on a busy machine, once at each of five commits. The table has four of those runs. Some more fixes followed the last.
+A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run five times on a busy machine, once at each of five commits. The table has four of those runs. Some more fixes followed, and all 141 held again in a sixth run, at cb25f974.
 
 | id | state | at 3d495b83 | at 296679a9 | at 1889762b | at a9e5d6fb |
 | --- | --- | --- | --- | --- | --- |
@@ -87,10 +87,10 @@ Those are fixed. [The README](../README.md#known-issues) lists the ones that are
 - **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the fixes that the last attacks led to.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
 - **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 24,000 new seeds on many commits, and we want 50,000 on the last. About one in 1,500 of the latest failed, on a refused replacement of a blinded program, which is since fixed in part.
-  [The checks from outside](checks-from-outside-a-second-time.md) have not run on the last code. Two of their 18 scenarios fail every time, on the needless wait of `hop`.
+  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-done-without-its-answers.md#a-relative-that-is-open).
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
 
-These changes to checks still need a second reader: the three that [the third reading](m4-the-simulators-excuses.md#the-third-reading) made stricter, and the latest changes to `handed_over`, `owed`, `questions`, `nothing_withdrawn` and `sliding_count` in the promise check.
+These changes to checks still need a second reader: the three that [the third reading](m4-the-simulators-excuses.md#the-third-reading) made stricter, and the stamp of `sliding_count` in the promise check. The changes to its `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.
 The change to `CatalogBackupTest` was read by a second person: it now makes sure that the merge is interrupted, so it is stricter.
 
 Three new tests had replaced older ones of the same name, `IsolationTest`, `OldCopyIT` and `NarrowerRulesTest`. All are back, unchanged. Two known-bug tests had been eased so that they passed, and were put back as they were.
