@@ -553,9 +553,12 @@ class Judge:
             self.expect(not any(shard["leaving"] for shard in shards), "H3 G4", "a move did not end", shards)
 
     def privacy(self):
+        asked_about = tuple(call["scan"][0] for call in self.of["why"])
         for searched in self.of["searched"]:
             self.expect(not searched["found"]["SECRET"], "B6 S1", "a private value left its site", searched["path"])
-            self.expect(not searched["found"]["GHOST"] or self.ghost_was_asked_about(), "B6 S2", "a blinded value left its site for no answer", searched["path"])
+            # In a binary file, the next value may follow a name with no gap.
+            leaked = [name for name in searched["ghosts"] if not name.startswith(asked_about)]
+            self.expect(not leaked, "B6 S2", "a blinded value left its site for no answer", searched["path"], leaked[:3])
         counted = Counter()
         for ledger in self.of["ledger"]:
             counted.update({name: account["values"] for name, account in ledger["reply"].get("programs", {}).items()})
@@ -563,9 +566,6 @@ class Judge:
             if program.deleted_at == inf and "parcel" in program.columns:
                 shown = {event["row"]["parcel"] for connection in self.connections[name] for event in connection["events"] if event["kind"] == "answer"}
                 self.expect(counted[name] >= len(shown), "S3", "the ledgers count fewer values than were shown", name, counted[name], "<", len(shown))
-
-    def ghost_was_asked_about(self):
-        return any(call["scan"][0].startswith("GHOST") for call in self.of["why"])
 
     def situations(self):
         """These promises say that answers and facts stay right through something, so they count as exercised once it has happened."""

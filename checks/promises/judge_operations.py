@@ -5,6 +5,8 @@ from math import inf
 import model
 from history import UNKNOWN, History, time_or
 from judge import Judge, Verdict, need_of
+from judge_races import RaceJudge
+from judge_replies import ReplyJudge
 
 # For each mistake: the status that refuses it, the line that the refusal names, and the promises.
 MISTAKES = {
@@ -42,6 +44,10 @@ def judge(entries):
     if ended:
         history = History(entries)
         (WriteOffJudge if history.of["write-off"] else WholeJudge)(history, verdict).run()
+        if not history.of["write-off"]:
+            ReplyJudge(history, verdict).run()
+        if history.of["race"]:
+            RaceJudge(history, verdict).run()
     return verdict
 
 

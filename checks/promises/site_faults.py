@@ -133,7 +133,9 @@ class SiteFaults(MachineFaults):
             def may_switch_off():
                 return self.run.call("close", self.rng.choice(self.fleet.site(depot)), "POST", "/v1/close", body, depot=depot, **body).json.get("may_switch_off")
 
-            if until(may_switch_off, 10):
+            is_confirmed = until(may_switch_off, PATIENCE_SECONDS)
+            self.run.record.note("holiday", depot=depot, is_confirmed=is_confirmed)
+            if is_confirmed:
                 with self.kill(*self.fleet.site(depot)):
                     time.sleep(3)
                     self.demand_progress("holiday", ["alert", "local"])
