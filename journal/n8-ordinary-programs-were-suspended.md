@@ -39,7 +39,7 @@ By reading, it takes the steps of a new plan, and a poll that too few nodes answ
 
 **Going back forgot what a destroyed site had sent.** A site was destroyed, both twins then went back to checkpoints that were hours old, and it was written off. A third program, which neither had suspended, gave false alerts, labeled `written_off`, for scans that both twins had held.
 A twin now goes back only if each depot is within reach, or has sent nothing since that checkpoint (`KeptCheckpointFaultsTest` and a mutant). The cost is that they heal only after such a depot is back.
-A site that is destroyed while both twins catch up, or just as both crash, still costs what they had not saved. With kept checkpoints that can be far more than the usual ten seconds. This fix widened that gap, and no remedy has been tried. The same test pins it as a known bug.
+A site that is destroyed while both twins catch up, or just as both crash, still cost what they had not saved. With kept checkpoints that could be far more than the usual ten seconds. This fix widened that gap, and [a later one closed it again](n8-twins-that-kept-a-checkpoint-saved-no-other.md): the twin now keeps a copy of that checkpoint, and goes on saving.
 
 The same test tries a lost disk, a power cut of both, a long absence, a short disk, a removal and a move of both shards while the checkpoints are kept. Those found nothing.
 

@@ -5,6 +5,8 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
@@ -132,7 +134,6 @@ class KeptCheckpointFaultsTest {
   }
 
   @Test
-  @KnownBug("alerts for scans that both twins had held")
   void aSiteIsDestroyedJustAsBothCrash() {
     fleet.world.run(60_000);
     site("d001").forEach(node -> fleet.member(node).crash());
@@ -147,6 +148,66 @@ class KeptCheckpointFaultsTest {
     assertThat(alerts("t0", "bystander"))
         .as("alerts for scans that both twins had held")
         .containsExactlyInAnyOrderElementsOf(parcels);
+  }
+
+  /** A twin that has gone back hears no more from the site. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 2_000})
+  void aSiteIsDestroyedJustAsOneGoesBack(int millisLater) {
+    fleet.world.run(60_000);
+    Set<String> erased = new HashSet<>();
+    for (String node : TWINS) {
+      fleet
+          .tally(node)
+          .disk()
+          .observe(
+              batch -> {
+                if (batch.edits().stream().anyMatch(KeptCheckpointFaultsTest::beginsACopy)) {
+                  erased.add(node);
+                }
+              });
+    }
+    var _ =
+        fleet
+            .world
+            .network()
+            .lose(
+                message -> erased.contains(message.to()) && site("d001").contains(message.from()));
+    blamedAtT0.clear();
+    blamedAtT1.clear();
+    fleet.world.runUntil(() -> !erased.isEmpty(), 400_000);
+    assertThat(erased).isNotEmpty();
+    fleet.world.run(millisLater);
+    site("d001").forEach(node -> fleet.member(node).crash());
+
+    assertNoFalseAlertAfterTheWriteOff();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t0", "t1"})
+  void aSiteIsDestroyedAndThenOneTwinLosesItsDisk(String node) {
+    fleet.world.run(60_000);
+    site("d001").forEach(member -> fleet.member(member).crash());
+    endFault();
+    fleet.wipeAndStart(node);
+    fleet.world.run(60_000);
+
+    assertNoFalseAlertAfterTheWriteOff();
+  }
+
+  private static boolean beginsACopy(Batch.Edit edit) {
+    return edit instanceof Batch.Put put && Space.COPY.has(put.key()) && put.value().length == 0;
+  }
+
+  private void assertNoFalseAlertAfterTheWriteOff() {
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(60_000);
+    fleet.close(100 * HOUR, "d000");
+    fleet.world.run(60_000);
+
+    for (String node : TWINS) {
+      assertThat(alerts(node, "bystander")).containsExactlyInAnyOrderElementsOf(parcels);
+    }
   }
 
   @Test

@@ -67,7 +67,8 @@ final class AnswerMender {
     merger.receive(from, note);
     switch (note) {
       case Note.Ask(long name) ->
-          new Note.Offer(name, catalog.current().version(), false, AnswerSummary.of(answers), false)
+          new Note.Offer(
+                  name, catalog.current().version(), false, AnswerSummary.of(answers), false, false)
               .send(host, from, place);
       case Note.Offer offer -> {
         if (search.heard(from, offer) && fetch == null && isHelpful(offer)) {

@@ -75,6 +75,7 @@ final class Berth {
   private boolean placed;
   private @Nullable Twin twin;
   private @Nullable Fetch fetch;
+  private @Nullable TurnToGoBack goingBack;
 
   /** It started from nothing, and a copy may yet save it from reading the depots' logs again. */
   private boolean hasty;
@@ -151,12 +152,16 @@ final class Berth {
                   fleet.version(),
                   isGood(),
                   store.holdings().orElse(new byte[0]),
-                  twin != null && !twin.refusesSomebody())
+                  twin != null && !twin.refusesSomebody(),
+                  goingBack != null && goingBack.isClaimed())
               .send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
         election.heard(from, offer);
         repair.heard(from, offer);
+        if (goingBack != null && goingBack.heard(from, offer)) {
+          goBackFor(goingBack.programs());
+        }
         if (search.heard(from, offer) && placed && fetch == null) {
           consider(from, offer);
         }
@@ -255,16 +260,30 @@ final class Berth {
       Losses.cures(fleet, overdue).forEach(propose);
       Losses.partlyExpired(fleet, overdue).forEach(resume);
     }
-    if (!overdue.isEmpty() && running.mayGoBack()) {
-      goBackFor(running.keptInCheckpoint().stream().filter(overdue::contains).toList());
+    List<Long> kept = running.keptInCheckpoint();
+    List<Long> wanted = kept.stream().filter(overdue::contains).toList();
+    if (!wanted.isEmpty()) {
+      goingBack =
+          new TurnToGoBack(host, shard, wanted, Holdings.decode(store.holdings().orElseThrow()));
+    }
+    if (goingBack != null && goingBack.programs().stream().anyMatch(kept::contains)) {
+      goingBack.ask(twins());
+    } else {
+      goingBack = null;
     }
   }
 
-  /** Starts the twin again from its own checkpoint, which still has these programs. */
-  private void goBackFor(List<Long> programs) {
-    if (!store.isLent() && liftVerdicts(programs)) {
+  /** Starts the twin again from its kept checkpoint, which still has these programs. */
+  private void goBackFor(List<Long> wanted) {
+    goingBack = null;
+    if (twin == null || !twin.mayGoBack() || store.isLent() || repair.fetch().isPresent()) {
+      return;
+    }
+    List<Long> programs = twin.keptInCheckpoint().stream().filter(wanted::contains).toList();
+    if (liftVerdicts(programs)) {
       LOG.warn("{} goes back to its checkpoint, to run {} again", shard, programs);
       stop();
+      store.installKept();
       start();
     }
   }
@@ -394,6 +413,7 @@ final class Berth {
     }
     twin = null;
     fetch = null;
+    goingBack = null;
     hasty = false;
     unreadable = false;
     wasGood = false;

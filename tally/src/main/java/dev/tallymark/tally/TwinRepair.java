@@ -181,6 +181,7 @@ final class TwinRepair {
       if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane())) {
         LOG.warn("the disk has no room for a copy of {}", shard);
         lackedRoom = fillsALack;
+        store.dropKept(); // the next try may need its room
         lastCopyAt = now();
         waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
         search.restart();

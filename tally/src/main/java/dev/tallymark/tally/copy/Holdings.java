@@ -26,6 +26,16 @@ public record Holdings(
         : -1;
   }
 
+  /** How much of the depot's log it has for the programs that are not behind. */
+  public long usualPosition(String depot) {
+    return depots.get(depot) instanceof Coverage coverage ? coverage.usual().position() : 0;
+  }
+
+  public boolean isAsFarAs(Holdings other) {
+    return other.depots.keySet().stream()
+        .allMatch(depot -> usualPosition(depot) >= other.usualPosition(depot));
+  }
+
   /** Only for choosing among offers: the newer of two mostly weighs more. */
   public long weight() {
     return depots.values().stream().mapToLong(coverage -> coverage.usual().position()).sum();

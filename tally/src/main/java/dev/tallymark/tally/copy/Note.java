@@ -16,8 +16,10 @@ public sealed interface Note {
    * @param good whether it runs a twin that has caught up and saved, and lacks nothing
    * @param summary of what a copy would give, or no bytes if it has nothing
    * @param servesAll whether it runs a twin that refuses no receiver
+   * @param goesBack whether that twin claims the turn to go back to a kept checkpoint
    */
-  record Offer(long name, long version, boolean good, byte[] summary, boolean servesAll)
+  record Offer(
+      long name, long version, boolean good, byte[] summary, boolean servesAll, boolean goesBack)
       implements Note {}
 
   /** Asks for the piece at a cursor. The first is at the cursor of no bytes. */
@@ -33,8 +35,20 @@ public sealed interface Note {
     Out out = part.write(new Out());
     switch (this) {
       case Ask(long name) -> out.octet(0).fixed(name);
-      case Offer(long name, long version, boolean good, byte[] summary, boolean servesAll) ->
-          out.octet(1).fixed(name).natural(version).flag(good).bytes(summary).flag(servesAll);
+      case Offer(
+              long name,
+              long version,
+              boolean good,
+              byte[] summary,
+              boolean servesAll,
+              boolean goesBack) ->
+          out.octet(1)
+              .fixed(name)
+              .natural(version)
+              .flag(good)
+              .bytes(summary)
+              .flag(servesAll)
+              .flag(goesBack);
       case Pull(long name, byte[] cursor) -> out.octet(2).fixed(name).bytes(cursor);
       case Piece(long name, byte[] body, byte[] next) ->
           out.octet(3).fixed(name).bytes(body).bytes(next);
@@ -48,7 +62,13 @@ public sealed interface Note {
     return switch (in.octet()) {
       case 0 -> new Ask(in.fixed());
       case 1 ->
-          new Offer(in.fixed(), in.natural(), in.flag(), in.bytes(), in.hasMore() && in.flag());
+          new Offer(
+              in.fixed(),
+              in.natural(),
+              in.flag(),
+              in.bytes(),
+              in.hasMore() && in.flag(),
+              in.hasMore() && in.flag());
       case 2 -> new Pull(in.fixed(), in.bytes());
       case 3 -> new Piece(in.fixed(), in.bytes(), in.bytes());
       case 4 -> new Withdrawn(in.fixed());

@@ -130,9 +130,6 @@ final class DepotSource implements Inlink.Receiver {
   private ClaimCodec codec = new ClaimCodec();
   private Saved saved = Saved.NOTHING;
 
-  /** How much of its log the last checkpoint has, for the programs that were not behind. */
-  private long usualSaved;
-
   private boolean current;
   private boolean heard;
 
@@ -193,14 +190,13 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   /** What it is told from now on, when it asks what the twin has saved. */
-  void vouchFor(Saved durable, long usualPosition) {
+  void vouchFor(Saved durable) {
     saved = durable;
-    usualSaved = usualPosition;
   }
 
-  /** Whether it could now send again all that has come from it since the last checkpoint. */
-  boolean couldRepeatUnsaved() {
-    return fenced || coverage().usual().position() <= usualSaved || !isOutOfReach();
+  /** Whether it could now send again all that has come from it since that place in its log. */
+  boolean couldRepeatFrom(long position) {
+    return fenced || coverage().usual().position() <= position || !isOutOfReach();
   }
 
   /** Whether a close ahead has come since this last said so. */

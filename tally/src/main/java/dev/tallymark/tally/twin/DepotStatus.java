@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.view.TwinView;
 import java.util.Collection;
 import java.util.List;
@@ -69,9 +70,11 @@ final class DepotStatus {
                         || source.isClosedAhead());
   }
 
-  /** Whether the depots could now send again all that has come since the last checkpoint. */
-  boolean couldRepeatUnsaved() {
-    return dormant || sources.stream().allMatch(DepotSource::couldRepeatUnsaved);
+  /** Whether the depots could now send again all that has come since that checkpoint. */
+  boolean couldRepeatAllSince(Holdings saved) {
+    return dormant
+        || sources.stream()
+            .allMatch(source -> source.couldRepeatFrom(saved.usualPosition(source.depot())));
   }
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */

@@ -110,6 +110,10 @@ public final class DiskRoom {
     isNearlyFull = savedSizeOf(evaluations.all()) / COMPRESSION * 3 / 2 > roomBytes(disk, lane);
   }
 
+  long roomBytes() {
+    return roomBytes(disk, lane);
+  }
+
   /** Whether outboxes must be trimmed now, before programs are suspended for their sake. */
   boolean isShort() {
     return disk.freeDiskBytes() < 2 * reserveOf(lane);

@@ -462,8 +462,7 @@ final class Frontier implements DepotSource.Owner {
               ? Long.MAX_VALUE
               : Math.min(
                   source.coverage().least(programs.size()), rows.leastPosition(source.depot()));
-      long usual = source.coverage().usual().position();
-      vouchers.add(() -> source.vouchFor(new Saved(version, least), usual));
+      vouchers.add(() -> source.vouchFor(new Saved(version, least)));
     }
     return () -> vouchers.forEach(Runnable::run);
   }

@@ -89,7 +89,7 @@ final class Savings {
   }
 
   void trim(long version) {
-    if (!store.isLent()) {
+    if (!store.isLent() && !store.isKeeping()) {
       outboxes.forEach(outbox -> outbox.trim(version));
     }
   }

@@ -138,6 +138,9 @@ public final class Twin {
 
   private boolean congested;
 
+  /** The disk had no room to keep a copy of the last checkpoint. */
+  private boolean couldNotKeep;
+
   /** Throws {@link Blob.Unreadable} if this build cannot read the checkpoint. */
   public Twin(
       Host host,
@@ -218,7 +221,7 @@ public final class Twin {
               place,
               fleet.shards().size(),
               restored.map(Checkpoints.Restored::sent));
-      fence = new WriteOffFence(host, place, frontier, new Fencing());
+      fence = new WriteOffFence(host, place, frontier, store, new Fencing());
       notary =
           new Notary(
               frontier,
@@ -301,7 +304,11 @@ public final class Twin {
 
   /** Whether it counts as one of its shard's two copies. */
   public boolean isGood() {
-    return savings.isGood() && !lacks.any() && suspendedAlone().isEmpty() && fence.isSettled();
+    return savings.isGood()
+        && !lacks.any()
+        && suspendedAlone().isEmpty()
+        && fence.isSettled()
+        && !store.mayHaveKept();
   }
 
   /**
@@ -321,22 +328,32 @@ public final class Twin {
   }
 
   /**
-   * Those of them that its last checkpoint still has, and that the depots might not give again. It
-   * makes no new checkpoint meanwhile, so that it can go back to that one if the other twin cannot
-   * be copied. Its senders keep all that has come since, for it does not vouch (I8).
+   * Those of them that the depots might not give again, and that a kept copy of an earlier
+   * checkpoint has. It can go back to that if the other twin cannot be copied. Its senders keep all
+   * that has come since, for it does not vouch (I8).
    */
   public List<Long> keptInCheckpoint() {
+    return store.kept().map(kept -> worthKeeping(kept.programs()::contains)).orElse(List.of());
+  }
+
+  private List<Long> worthKeeping(LongPredicate saved) {
     return fleet.isReplayable() || !fence.isSettled() || diskRoom.isShort()
         ? List.of()
-        : suspendedAlone().stream().filter(savings::hasSaved).toList();
+        : suspendedAlone().stream().filter(saved::test).toList();
+  }
+
+  private void dropKeptIfNeedless() {
+    if (store.kept().isPresent() && keptInCheckpoint().isEmpty()) {
+      store.dropKept();
+    }
   }
 
   /**
-   * Whether it could get again all that it would forget by going back to its last checkpoint. A
+   * Whether it could get again all that it would forget by going back to its kept checkpoint. A
    * depot that is silent may have been destroyed, and then only the twins have what it sent.
    */
   public boolean mayGoBack() {
-    return frontier.status().couldRepeatUnsaved();
+    return store.kept().filter(frontier.status()::couldRepeatAllSince).isPresent();
   }
 
   /** False while a write-off has not chosen this twin's state. */
@@ -406,6 +423,9 @@ public final class Twin {
     undisclosed.stop();
     intake.stop();
     checkpoints.stop();
+    if (store.isKeeping()) {
+      store.dropKept();
+    }
     frontier.stop();
     inbox.listenTo(List.of());
   }
@@ -594,6 +614,7 @@ public final class Twin {
       checkpoints.touch();
     }
     saveClosesAhead();
+    dropKeptIfNeedless();
     savings.trim(evaluations.version());
     budgets.endDelaysOfRestored();
     diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
@@ -627,6 +648,7 @@ public final class Twin {
         && inbox.hasHeardEveryShard()
         && !lacks.any()
         && suspendedAlone().isEmpty()
+        && !store.mayHaveKept()
         && fence.isSettled();
   }
 
@@ -675,6 +697,7 @@ public final class Twin {
     @Override
     public void committed(List<Long> leftOut) {
       savings.committed(leftOut);
+      couldNotKeep = false;
     }
 
     @Override
@@ -689,7 +712,27 @@ public final class Twin {
 
     @Override
     public boolean mustKeepLast() {
-      return !keptInCheckpoint().isEmpty();
+      dropKeptIfNeedless();
+      boolean must =
+          store.kept().isEmpty() && !couldNotKeep && !worthKeeping(savings::hasSaved).isEmpty();
+      if (!must && store.isKeeping()) {
+        store.dropKept();
+      }
+      return must;
+    }
+
+    @Override
+    public void keepSome() {
+      if (!store.keepSome(diskRoom.roomBytes())) {
+        LOG.warn("the disk has no room to keep the checkpoint that has {}", suspendedAlone());
+        makeRoom();
+      }
+    }
+
+    @Override
+    public void makeRoom() {
+      couldNotKeep = !worthKeeping(savings::hasSaved).isEmpty();
+      store.dropKept();
     }
   }
 
@@ -727,6 +770,7 @@ public final class Twin {
 
     @Override
     public void saveNow() {
+      store.dropKept(); // it is from before the fence
       checkpoints.saveNow();
     }
   }

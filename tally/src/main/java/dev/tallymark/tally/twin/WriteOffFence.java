@@ -10,6 +10,8 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.tally.copy.FencedState;
+import dev.tallymark.tally.copy.Holdings;
+import dev.tallymark.tally.copy.TwinStore;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -36,15 +38,17 @@ final class WriteOffFence {
   private final Host host;
   private final LaneShard place;
   private final Frontier frontier;
+  private final TwinStore store;
   private final Parts parts;
   private FencedState state = FencedState.NONE;
   private WrittenOffSites closed = WrittenOffSites.NONE;
   private boolean settled = true;
 
-  WriteOffFence(Host host, LaneShard place, Frontier frontier, Parts parts) {
+  WriteOffFence(Host host, LaneShard place, Frontier frontier, TwinStore store, Parts parts) {
     this.host = host;
     this.place = place;
     this.frontier = frontier;
+    this.store = store;
     this.parts = parts;
   }
 
@@ -119,6 +123,21 @@ final class WriteOffFence {
           depot,
           new SurvivingCloses(usual.marks().stream().map(Mark::through).toList(), round, behind));
     }
+    if (store.forgotten().filter(had -> hasLessThan(had, depots)).isPresent()) {
+      // It has more programs than the twin that it relied on, which must not make up for that.
+      entries = depots.stream().mapToLong(this::leastPosition).sum();
+    }
     return new FencedState(round, host.random().nextLong(), state.lastWon(), entries, survived);
+  }
+
+  private boolean hasLessThan(Holdings had, List<String> depots) {
+    return depots.stream().anyMatch(depot -> leastPosition(depot) < had.usualPosition(depot));
+  }
+
+  private long leastPosition(String depot) {
+    return frontier.programs().stream()
+        .mapToLong(program -> frontier.sealed(depot, program).position())
+        .min()
+        .orElse(0);
   }
 }
