@@ -223,6 +223,9 @@
   <profiles>
     <profile>
       <!-- -Pflink: the comparison that bin/versus-flink runs. Nothing depends on it. -->
+      <!-- It gives the comparison with Flink. It is off because the product needs none of its jars.
+           bin/versus-flink turns it on. It has no gain to measure; the results are in
+           journal/against-flink.md. -->
       <id>flink</id>
       <modules>
         <module>flink</module>
@@ -230,6 +233,10 @@
     </profile>
     <profile>
       <!-- -Dquick: only what it takes to run. -->
+      <!-- It saves the tests, their dependencies and the static checks, and is off so that a plain
+           build has those. Turn it on to build only in order to run, as bin/tallymark does. The
+           gain was not measured. journal/the-source-closes-its-depot.md says why it also leaves out
+           the broker. -->
       <id>quick</id>
       <activation>
         <property>

@@ -106,6 +106,8 @@ class Fleet:
                 c.kill()
                 c.wait()
         tallymark("down", "--dir", s.dir, check=False)
+        # KEEP leaves the nodes' data for a look afterwards. It is off to free the disk. Set it to
+        # study a failure. The gain was not measured, and no journal entry covers this switch.
         for junk in ("runtime",) + (() if os.environ.get("KEEP") else ("data",)):
             shutil.rmtree(s.dir / junk, ignore_errors=True)
 

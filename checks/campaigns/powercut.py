@@ -197,6 +197,9 @@ class PoweredFleet(Fleet):
             s.kill(*s.nodes)
         for d in s.disks.values():
             d.unmount()
+            # KEEP leaves the disks' images for a look afterwards. It is off to free the disk. Set
+            # it to study a failure. The gain was not measured, and no journal entry covers this
+            # switch.
             if not os.environ.get("KEEP"):
                 d.image.unlink()
         super().down()

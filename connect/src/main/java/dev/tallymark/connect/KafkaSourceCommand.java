@@ -70,6 +70,9 @@ final class KafkaSourceCommand implements Callable<Integer> {
           "How long closes by the clock wait for the producers after a start, or trouble with Kafka (default: 15s).")
   private Duration grace = Duration.ofSeconds(15);
 
+  // Keeps answers from waiting for streams that nobody feeds at this depot. It is off because a
+  // close would make another feeder's facts late. Turn it on for each stream that has no feeder
+  // here (docs/connectors.md). The gain was not measured, and no journal entry covers this switch.
   @Option(
       names = "--also-close",
       paramLabel = "STREAM",
@@ -84,6 +87,10 @@ final class KafkaSourceCommand implements Callable<Integer> {
           "keep (the default): a late fact goes to STREAM_late. reject: it is treated as a malformed one is.")
   private Late late = Late.KEEP;
 
+  // Keeps one bad record from stopping the source, and with it the depot's closes. It is off
+  // because answers are then given without that record. Turn it on if somebody reads the topic of
+  // rejects (docs/connectors.md). The gain was not measured, and no journal entry covers this
+  // switch.
   @Option(
       names = "--rejects",
       paramLabel = "TOPIC",

@@ -78,12 +78,21 @@ final class FlinkCommand implements Callable<Integer> {
       description = "Of every operator; also the slots of each TaskManager.")
   private int parallelism = 2;
 
+  // Lets network buffers fill, to save CPU. The gain was slight: 3.3 CPU-s for a million facts with
+  // 100 ms, and 3.4 with 0, in single runs. It is off because the p99 wait rose from 366 to 445 ms.
+  // Turn it on when tuning for CPU at the peak. See journal/against-flink.md.
   @Option(names = "--buffer-ms", description = "The network buffers' timeout.")
   private int bufferMillis;
 
+  // The best wait at 11,112 facts a second, a p99 of 24 ms, was with this and parallelism 4; its
+  // own gain was not measured alone. It is off because it took 3.7 CPU-s for a million facts at the
+  // peak, against 3.3. Turn it on when tuning for the wait. See journal/against-flink.md.
   @Option(names = "--eager-timers", description = "Moves a parcel's timer with each scan.")
   private boolean eagerTimers;
 
+  // While depots paused, this cut the p99 wait of the other regions from 1,986 to 37 ms. It is off
+  // because it gives up Flink's watermarks for our seal, written by hand. Turn it on to compare
+  // with such a job. See journal/against-flink.md.
   @Option(
       names = "--closes-as-data",
       description = "The regional count tracks its own depots' closes, by hand.")
@@ -105,6 +114,9 @@ final class FlinkCommand implements Callable<Integer> {
   @Option(names = "--analysts", description = "Puts this many analysts' programs in the job too.")
   private int analysts;
 
+  // Lets a broker gather records, to save CPU. It is off because that time adds to the wait. Turn
+  // it on when tuning for CPU, as with many programs. The gain was not measured. See
+  // journal/benchmarking-many-programs.md.
   @Option(names = "--fetch-ms", description = "How long a broker gathers records for one fetch.")
   private int fetchMillis;
 

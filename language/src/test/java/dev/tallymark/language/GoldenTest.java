@@ -28,6 +28,9 @@ class GoldenTest {
   private static void compare(Path file) throws IOException {
     String actual = outcome(Examples.read(file));
     Path expected = file.resolveSibling(file.getFileName().toString().replace(".dl", ".txt"));
+    // Saves editing the expected texts by hand. It is off because the test then cannot fail. Turn
+    // it on after an intended change to diagnostics or lowering. The gain was not measured, and no
+    // journal entry covers this switch.
     if (Boolean.getBoolean("golden.update")) {
       Files.writeString(expected, actual);
     }

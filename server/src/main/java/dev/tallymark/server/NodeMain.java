@@ -23,6 +23,10 @@ public final class NodeMain {
         name,
         () -> {
           new NodeServer(dir, name, data).start();
+          // Keeps a small node's heap near what it needs: without it a hub's heap reached 843 MiB
+          // with 39 alive. It is off unless set, because it is meant for the serial collector, and
+          // each sweep takes about 25 ms. `up` turns it on for depots, except with --busy-depots.
+          // See journal/where-a-close-spends-its-time.md.
           if (Boolean.getBoolean("tallymark.sweep")) {
             HeapSweeper.start();
           }

@@ -25,6 +25,9 @@ import org.junit.jupiter.api.TestFactory;
  */
 class MutantsTest {
   private static final String ONLY = System.getProperty("mutants.only", "");
+  // Shows which mutants the simulator alone catches: 30 of 37 in the first survey. It is off
+  // because it runs up to 400 seeds on every mutant. Turn it on after changing what the simulator
+  // draws or checks. See journal/seeded-bugs-test-the-tests.md.
   private static final boolean SURVEY = Boolean.getBoolean("mutants.survey");
   private static final int SEEDS = 400;
   private static final int CONTROL_SEEDS = 10;

@@ -54,6 +54,10 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "How many shards.")
   private int shards = 1;
 
+  // Without blinding, a depot's backfill took 487 ns a fact in place of 783, and sent 16.3 bytes a
+  // fact in place of 27.6. It is off because parcel numbers then leave the depots in the clear.
+  // Turn it on only to measure what blinding costs. See
+  // journal/blinded-values-are-replaced-as-they-leave.md.
   @Option(
       names = "--no-blinding",
       description = "The fleet that it starts sends parcel numbers in the clear, for comparison.")
@@ -88,6 +92,10 @@ public final class BenchCommand implements Callable<Integer> {
           "Programs by name, `none`, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
   private @Nullable List<String> programs;
 
+  // With 2, a stall at one tally node costs the subscriber nothing (docs/client.md). The default is
+  // 1, as each answer is otherwise sent twice. Raise it for runs that pause or kill a tally node.
+  // The gain was not measured alone; journal/an-overloaded-twin-slows-the-pack.md has a run with
+  // it.
   @Option(
       names = "--attach",
       description = "Subscribes at this many tally nodes, and takes the first copy.")
@@ -137,6 +145,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private HistoryOptions history = new HistoryOptions();
 
+  // Shows whether memory and disk stay level. It is off because tally nodes collect their garbage
+  // before each reading, which pauses them (docs/benchmarks.md). Turn it on for long runs whose
+  // waits do not matter. It has no gain to measure; journal/an-expired-answer-may-leave-its-name.md
+  // has a run with it.
   @Option(
       names = "--watch",
       paramLabel = "SECONDS",

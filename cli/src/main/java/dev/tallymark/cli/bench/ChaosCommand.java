@@ -55,6 +55,9 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "How many shards.")
   private int shards = 2;
 
+  // Lets the run test a spare's taking over. It is off, as it is in `up`; no other reason is
+  // recorded. Turn it on to check a fleet that has spares. The gain was not measured. See
+  // journal/chaos-keeps-a-record-and-judges-it-afterwards.md.
   @Option(
       names = "--spares",
       arity = "0..1",
@@ -65,12 +68,18 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Facts a second, over the whole fleet.")
   private long rate = 1_000;
 
+  // Lets the run test expiry under faults. With it off, the audit must have every acknowledged
+  // fact, however old (docs/chaos.md). Turn it on to check a fleet that has a retention. The gain
+  // was not measured, and no journal entry covers this switch.
   @Option(
       names = "--retain",
       paramLabel = "HOURS",
       description = "Facts expire after so many hours of event time (default: never).")
   private @Nullable Integer retainHours;
 
+  // Lets the checker judge faults that something else causes. It is off because the run then causes
+  // none itself. Turn it on when you cause them from outside. The gain was not measured, and no
+  // journal entry covers this switch.
   @Option(
       names = "--no-faults",
       description = "Only acts as a client: faults, if any, are caused from outside.")

@@ -19,6 +19,9 @@ public final class CertifyCommand extends FleetCommand {
   @Parameters(paramLabel = "NODE", description = "Such as d007-a (default: all).")
   private List<String> names = List.of();
 
+  // Shuts out whoever holds the node's earlier certificates. It is off because it cannot be undone,
+  // and shuts the node out too until it has the new file. Turn it on when a key may have been
+  // stolen. The gain was not measured. See journal/nodes-come-and-go-under-fixed-names.md.
   @Option(
       names = "--revoke",
       description =

@@ -64,6 +64,10 @@ final class FleetOptions {
       description = "How many shards, each on two tally nodes (default: K / 2, at least 1).")
   private @Nullable Integer shards;
 
+  // A spare takes the place of a dead member, which otherwise stops its depot's acks and closes. It
+  // is one more process at each depot; no other reason for the default of none is recorded. Turn it
+  // on where a depot must go on after a member dies. The gain was not measured. See
+  // journal/a-survivor-must-know-that-it-is-whole.md.
   @Option(
       names = "--spares",
       paramLabel = "N",
@@ -84,18 +88,30 @@ final class FleetOptions {
       description = "How far behind the wall clock depots close (default: 5s).")
   private @Nullable String allowance;
 
+  // Bounds the depots' disks: with 2d, four depot nodes held 6 to 9 MiB in all through 30 days and
+  // 1.1 million facts. It is off because expired facts are gone: no new program can read them, and
+  // a retry of one gets 409. Turn it on when the disks cannot hold all history. See
+  // journal/expiry-is-an-entry-in-the-log.md.
   @Option(
       names = "--retain",
       paramLabel = "TIME",
       description = "How long facts are kept once closed, in event time (default: for ever).")
   private @Nullable String retain;
 
+  // Bounds the tally nodes' disks: with 2d, two nodes held 7 to 52 MiB in all through 30 days. It
+  // is off unless --retain is given, because a subscriber that is away for longer misses answers.
+  // Turn it on when the disks cannot hold all answers. See
+  // journal/an-expired-answer-may-leave-its-name.md.
   @Option(
       names = "--retain-answers",
       paramLabel = "TIME",
       description = "How long answers and their evidence are kept (default: as facts are).")
   private @Nullable String retainAnswers;
 
+  // Encrypts all traffic, and lets a node speak only for its own depot. It is off only when all
+  // nodes are on loopback, where nothing crosses a network. It costs 12% of the depots' CPU and 11
+  // MiB each. Turn it on there to try a fleet as it will run on several machines. The gain is
+  // safety, and was not measured. See journal/tls-and-who-may-say-what.md.
   @Option(
       names = "--tls",
       negatable = true,

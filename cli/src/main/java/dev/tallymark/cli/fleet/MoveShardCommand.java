@@ -31,6 +31,9 @@ public final class MoveShardCommand extends FleetCommand {
       description = "To move one twin, name the one that stays and the new one.")
   private List<String> twins;
 
+  // Saves waiting until the new twin has caught up. It is off so that success means that the move
+  // is complete. Turn it on if you watch the move in another way. The gain was not measured. The
+  // move is in journal/a-move-is-a-third-twin.md, which does not cover this switch.
   @Option(names = "--no-wait", description = "Returns once the move has begun.")
   private boolean noWait;
 

@@ -11,6 +11,10 @@ import picocli.CommandLine.Option;
 
 /** The identity provider whose bearer tokens the tally nodes accept, beside the fleet's own. */
 final class OidcOptions {
+  // Lets people sign in with their provider's tokens, so that the admin need not issue any. It is
+  // off because it needs a provider, whose tokens cannot be revoked here. Turn it on if you have
+  // one that issues short-lived tokens (docs/security.md). The gain was not measured, and no
+  // journal entry covers this switch.
   @Option(
       names = "--oidc-issuer",
       paramLabel = "URL",

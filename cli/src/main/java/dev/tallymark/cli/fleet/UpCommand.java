@@ -29,6 +29,10 @@ public final class UpCommand extends FleetCommand {
 
   @Mixin private FleetOptions options;
 
+  // Lets a test delay, drop, repeat and reorder the messages between nodes. It is off because all
+  // of them then pass through one more process, which took 0.12 cores for 1,530 messages a second.
+  // Turn it on only to test faults. The gain was not measured. See
+  // journal/what-a-depot-process-costs.md.
   @Option(
       names = "--proxy",
       description = "Passes all traffic between nodes through the fault proxy.")
@@ -58,6 +62,11 @@ public final class UpCommand extends FleetCommand {
       description = "The most heap for a tally node (default: half the memory, shared).")
   private @Nullable String tallyHeap;
 
+  // Gives depots the optimizing compiler. At a hub with 3,001 programs and 5,800 facts a second,
+  // the p99 of acks fell from 140 to 103 ms and the CPU from 79% to 73%, while memory rose from 344
+  // to 611 MiB. It is off because a thousand quiet depots cannot afford that compiler. Turn it on
+  // at a hub that runs many programs. See journal/extracts-guards-and-the-pack.md and
+  // journal/a-hub-without-a-flag.md.
   @Option(
       names = "--busy-depots",
       negatable = true,
@@ -70,22 +79,36 @@ public final class UpCommand extends FleetCommand {
       description = "Gives up when no node has got further for this long (default: 120).")
   private int patienceSeconds = 120;
 
+  // Returns before the nodes serve, which they cannot do until their partners on other hosts run.
+  // It is off so that success means that they serve. Turn it on to start hosts one after another
+  // (docs/operating.md). The gain was not measured, and no journal entry covers this switch.
   @Option(
       names = "--no-wait",
       description = "Returns once the nodes listen, for starting hosts one after another.")
   private boolean noWait;
 
+  // Lets an upgrade from version 1 of the store go ahead although a program's first facts have
+  // expired. It is off because that program is then suspended, and keeps only its answers. Turn it
+  // on if you can add it again with a later start (docs/operating.md). The gain was not measured.
+  // See journal/k10-the-upgrade-from-version-1-guessed-progress.md.
   @Option(
       names = "--accept-state-loss",
       description = "Upgrades the nodes even if programs whose facts have expired cannot go on.")
   private boolean acceptStateLoss;
 
+  // Has systemd start the nodes, and start them again. It is off because it starts nothing by
+  // itself. Turn it on for a host whose nodes must run unattended (docs/monitoring.md). The gain
+  // was not measured: journal/metrics-are-read-when-asked-for.md records only that the units were
+  // verified.
   @Option(
       names = "--systemd",
       paramLabel = "DIR",
       description = "Starts nothing, and writes a systemd unit for each process there instead.")
   private @Nullable Path units;
 
+  // Leaves the running of the nodes to a supervisor. It is off because nothing runs without one.
+  // Turn it on under a supervisor, as with the Debian package (docs/installing.md). The gain was
+  // not measured, and no journal entry covers this switch.
   @Option(
       names = "--no-start",
       description =

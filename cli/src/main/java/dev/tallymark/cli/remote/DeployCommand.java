@@ -37,6 +37,9 @@ public final class DeployCommand extends RemoteCommand {
               + " need. Default: now, or the beginning under a manual clock or with --since.")
   private @Nullable Long start;
 
+  // Lets a program run although facts that it would read have expired. It is off because hiding
+  // facts can change the answers. Turn it on only when those facts are gone (docs/api.md). The gain
+  // was not measured. See journal/expiry-is-an-entry-in-the-log.md.
   @Option(
       names = "--since",
       paramLabel = "T",
@@ -44,6 +47,11 @@ public final class DeployCommand extends RemoteCommand {
       description = "Hides the facts before this time, which may change the answers.")
   private @Nullable Long since;
 
+  // The critical lane shields a program from all others: beside 100 backfills and a runaway, the
+  // p99 wait of `missing` was 77 ms, and 92 ms alone. The default is normal, since only the admin
+  // may choose critical and programs in different lanes share no work. Choose critical for alerts
+  // that must not wait, and background for work that can. See
+  // journal/a-lane-is-a-twin-of-its-own.md.
   @Option(
       names = "--priority",
       paramLabel = "P",
@@ -57,6 +65,9 @@ public final class DeployCommand extends RemoteCommand {
           "Where the joins and counts of one depot run: depots or shards. Default: on the shards if they would crowd a depot.")
   private @Nullable String localWork;
 
+  // Changes a running program while its subscribers stay connected. It is off so that a name that
+  // is taken is refused, and no program is changed by mistake. Turn it on to deploy a new version.
+  // The gain was not measured. See journal/a-version-ends-behind-a-fence.md.
   @Option(
       names = "--replace",
       description =
@@ -64,6 +75,10 @@ public final class DeployCommand extends RemoteCommand {
               + " stay connected. Default --start: the earliest time that no subscriber has passed.")
   private boolean replace;
 
+  // This frees a replacement from the rules and facts of the earlier versions. It is off because
+  // the rows that they still wait on are then never given. Turn it on if the old rules run away, or
+  // if a change gets 422 because of them. The gain was not measured. See
+  // journal/w3-rows-were-given-up-after-eight-versions.md.
   @Option(
       names = "--no-handover",
       description =

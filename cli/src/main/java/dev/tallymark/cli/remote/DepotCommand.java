@@ -90,6 +90,10 @@ public final class DepotCommand extends Family {
         description = "Default: all of them.")
     private List<String> streams = new ArrayList<>();
 
+    // Lets answers go on while a depot is switched off. It is off because a close cannot be taken
+    // back, and every fact up to that time is then late. Turn it on for a depot that shuts for a
+    // night or a holiday. The gain was not measured. See
+    // journal/a-close-ahead-is-saved-by-the-fleet.md.
     @Option(
         names = "--ahead",
         description =

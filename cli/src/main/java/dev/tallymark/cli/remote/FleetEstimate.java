@@ -14,6 +14,10 @@ import tools.jackson.databind.JsonNode;
 public final class FleetEstimate {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+  // Shows what a program would cost before it runs. For large programs the estimated state was
+  // within a factor of 1.6 of the measured one. It is off because it needs a running fleet, which
+  // `explain` otherwise does not. Turn it on before deploying a program that may keep much. See
+  // journal/estimates-come-from-sampled-logs-and-refuse-cautiously.md.
   @Option(
       names = "--estimate",
       description = "Also asks the fleet for the program's memory, growth and backfill time.")

@@ -50,6 +50,10 @@ final class HistoryLoad {
         description = "How far behind the clock the depots are then to close. Default: 5s.")
     private Duration allowance = Duration.ofSeconds(5);
 
+    // Lets more history follow, since a close cannot be taken back. It is off because a log with no
+    // closes makes a program keep all of it at once. Turn it on for every load but the last, if a
+    // depot's history comes in parts. The gain was not measured. See
+    // journal/history-is-sorted-before-it-is-sent.md.
     @Option(
         names = "--keep-open",
         description =

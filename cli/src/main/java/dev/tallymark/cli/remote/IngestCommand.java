@@ -42,6 +42,10 @@ public final class IngestCommand extends RemoteCommand {
       description = "Or - for standard input.")
   private List<String> files = List.of();
 
+  // Keeps late facts in the stream's _late companion, where programs can read them. It is off so
+  // that an ack means that the fact is in the stream itself, and counts for its answers. Turn it on
+  // for rows whose time may be closed already (docs/runbook.md). The gain was not measured, and no
+  // journal entry covers this switch.
   @Option(
       names = "--keep-late",
       description = "Rows whose time is closed go to STREAM_late, instead of being refused.")

@@ -131,6 +131,10 @@ public final class ProgramsCommand extends Family {
     @Parameters(paramLabel = "PROGRAM", description = "Its name.")
     private String name;
 
+    // Lets a program that was suspended for its quotas use more. It is off because the quotas
+    // protect the other programs from a runaway. Turn it on for a program that is costly and right
+    // (docs/runbook.md). The gain was not measured. The quotas are in
+    // journal/a-runaway-is-known-by-proportion.md.
     @Option(
         names = "--quotas",
         paramLabel = "N",

@@ -18,6 +18,9 @@ import tools.jackson.databind.JsonNode;
     footer =
         "%nIt takes the admin's token. It exits with 5 if some depot's ledger could not be read.")
 public final class ResidencyCommand extends RemoteCommand {
+  // Saves the analysis of each program, which is slow for thousands. It is off because the report
+  // then does not say which columns leave the depots. Turn it on if only the ledgers' sums are
+  // wanted. The gain was not measured, and no journal entry covers this switch.
   @Option(
       names = "--ledgers-only",
       description = "Leaves out each program's analysis, which is slow for thousands.")

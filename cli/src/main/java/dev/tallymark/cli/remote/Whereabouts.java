@@ -48,6 +48,9 @@ final class Whereabouts {
       description = "The token itself. Others on this machine can see it.")
   private @Nullable String token;
 
+  // Allows the calls that only the admin may make. It is off so that a command uses the least token
+  // that will do. Turn it on when a call is refused for lack of that role (docs/cli.md). The gain
+  // was not measured, and no journal entry covers this switch.
   @Option(names = "--admin", description = "Uses the admin's token in cluster.json.")
   private boolean admin;
 

@@ -31,6 +31,9 @@ import tools.jackson.databind.JsonNode;
  * -Dblinding.long=true} there are more depots, programs and faults, and a control runs too.
  */
 class BlindingIT {
+  // Adds the control, in which the same search found all 21,683 parcel numbers on the wire, against
+  // 4,120 with blinding. It is off because it is long: 72 hours of traffic on 12 depots. Turn it on
+  // after a change to blinding or disclosure. See journal/twins-have-final-answers-disclosed.md.
   private static final boolean LONG = Boolean.getBoolean("blinding.long");
   private static final int DEPOTS = LONG ? 12 : 3;
   private static final List<String> VICTIMS =

@@ -28,6 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
  * case is skipped only if the compiler names a feature that docs/language.md leaves out. Any other
  * refusal is a failure.
  */
+// Checks the engine against Soufflé's own cases: of 154, 112 passed and 42 were skipped. It is off
+// because it needs Soufflé's sources. Turn it on with bin/souffle-suite after a change to the
+// language. See journal/judging-the-engine-with-random-programs.md.
 @EnabledIfSystemProperty(named = "souffle", matches = ".+")
 class SouffleSuiteTest {
   private static final Set<String> LEFT_OUT = Set.of("not-supported", "order-dependent");

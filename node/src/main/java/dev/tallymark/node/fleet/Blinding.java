@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param caps by the {@linkplain DisclosureCap#ofProgram scope} that each limits
  */
 public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap> caps) {
+  // A cap is a strict bound on how many blinded values are disclosed. A fleet starts with none, and
+  // a capped program depends on the catalog, which one with no cap does not. Set one with
+  // `tallymark cap` where disclosure must be bounded. The gain was not measured. See
+  // journal/the-ledger-reserves-ahead.md.
   public static final Blinding NONE = of(OptionalLong.empty());
 
   private static final int MAX_CAPS = 10_000;

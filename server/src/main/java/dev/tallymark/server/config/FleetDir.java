@@ -45,6 +45,10 @@ public record FleetDir(Path root) {
   }
 
   public Path manualDepotsFile() {
+    // Listing a depot here keeps its own clock from overtaking records that a connector has not yet
+    // read. None is listed by default, because a listed depot closes only when a client tells it
+    // to. List each depot that the Kafka source closes. The gain was not measured. See
+    // journal/the-source-closes-its-depot.md.
     return root.resolve("config/manual-depots.txt");
   }
 

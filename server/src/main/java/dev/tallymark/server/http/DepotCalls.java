@@ -104,6 +104,10 @@ final class DepotCalls {
       throw new Problem(
           400, "Only the depot writes this stream. Post to `" + source + "?late=keep`.");
     }
+    // Keeps late facts in the stream's _late companion, where programs can read them. It is off so
+    // that an ack means that the fact is in the stream itself, and counts for its answers. Turn it
+    // on for scanners whose line may be down for longer than the allowance (docs/runbook.md). The
+    // gain was not measured, and no journal entry covers this switch.
     Optional<String> late = exchange.query("late");
     if (late.isPresent() && !late.get().equals("keep")) {
       throw new Problem(400, "`late` can only be `keep`. Leave it out to have late facts refused.");
@@ -332,6 +336,10 @@ final class DepotCalls {
   }
 
   private static boolean isAhead(Exchange exchange, JsonNode body) {
+    // Lets answers go on while a depot is switched off. It is off because a close cannot be taken
+    // back, and every fact up to that time is then late. Turn it on for a depot that shuts for a
+    // night or a holiday. The gain was not measured. See
+    // journal/a-close-ahead-is-saved-by-the-fleet.md.
     JsonNode ahead = body.path("ahead");
     if (!ahead.isMissingNode() && !ahead.isBoolean()) {
       throw new Problem(400, "`ahead` must be true or false.");

@@ -194,6 +194,11 @@ final class ProgramCalls {
     Optional<StartPoint> given = StartJson.ofQuery(exchange);
     boolean forced = isForced(exchange);
     Optional<LocalWork> localWork = localWork(exchange);
+    // The critical lane shields a program from all others: beside 100 backfills and a runaway, the
+    // p99 wait of `missing` was 77 ms, and 92 ms alone. The default is normal, since only the admin
+    // may choose critical and programs in different lanes share no work. Choose critical for alerts
+    // that must not wait, and background for work that can. See
+    // journal/a-lane-is-a-twin-of-its-own.md.
     Optional<Lane> priority =
         exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
     withSourceAndStart(
@@ -285,6 +290,10 @@ final class ProgramCalls {
   }
 
   static boolean isForced(Exchange exchange) {
+    // Adds a program that is estimated not to fit. It is off because the estimate refuses only what
+    // surely cannot fit, and such a program would be suspended later. The admin may turn it on when
+    // the estimate is known to be wrong. The gain was not measured. See
+    // journal/estimates-come-from-sampled-logs-and-refuse-cautiously.md.
     boolean forced = exchange.query("force").filter("true"::equals).isPresent();
     if (forced && !exchange.bearer().isAdmin()) {
       throw new Problem(403, "Only the admin may add a program that is estimated not to fit.");

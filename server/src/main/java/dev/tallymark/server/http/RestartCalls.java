@@ -27,6 +27,10 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
 
   /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
   void resume(Exchange exchange) {
+    // Lets a program that was suspended for its quotas use more. It is off because the quotas
+    // protect the other programs from a runaway. Turn it on for a program that is costly and right
+    // (docs/runbook.md). The gain was not measured. The quotas are in
+    // journal/a-runaway-is-known-by-proportion.md.
     Optional<Integer> quotas = exchange.query("quotas").map(RestartCalls::multiple);
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
     ProgramCalls.findConfirmed(

@@ -19,6 +19,9 @@ final class StartJson {
   /** Empty if the query names neither time. A {@code since} alone asks for all of its answers. */
   static Optional<StartPoint> ofQuery(Exchange exchange) {
     OptionalLong start = time(exchange, "start");
+    // Lets a program or question run although facts that it would read have expired. It is off
+    // because hiding facts can change the answers. Turn it on only when those facts are gone
+    // (docs/api.md). The gain was not measured. See journal/expiry-is-an-entry-in-the-log.md.
     OptionalLong since = time(exchange, "since");
     return start.isEmpty() && since.isEmpty()
         ? Optional.empty()

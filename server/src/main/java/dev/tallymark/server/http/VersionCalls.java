@@ -45,6 +45,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   private static final int MAX_DIFF_LINES = 400;
 
   static boolean asksToReplace(Exchange exchange) {
+    // Changes a running program while its subscribers stay connected. It is off so that a name that
+    // is taken is refused, and no program is changed by mistake. Turn it on to deploy a new
+    // version. The gain was not measured. See journal/a-version-ends-behind-a-fence.md.
     boolean replaces = flag(exchange, "replace", false);
     if (!replaces && exchange.query("handover").isPresent()) {
       throw new Problem(400, "`handover` is only for a replacement.");
@@ -149,6 +152,10 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           422, "A replacement keeps the program's `since`. For another, add it under a new name.");
     }
     OptionalLong at = StartJson.time(exchange, "start");
+    // `handover=false` frees a replacement from the rules and facts of the earlier versions. It is
+    // not the default because the rows that they still wait on are then never given. Use it if the
+    // old rules run away, or if a change gets 422 because of them. The gain was not measured. See
+    // journal/w3-rows-were-given-up-after-eight-versions.md.
     boolean handover = flag(exchange, "handover", true);
     boolean same = source.equals(program.source());
     boolean forced = ProgramCalls.isForced(exchange);
