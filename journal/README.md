@@ -313,6 +313,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [The checks from outside, a second time](checks-from-outside-a-second-time.md)
 - [Q1: a question was done without its answers](q1-a-question-was-done-without-its-answers.md): a stream that a depot's log does not mention is closed as far as its others.
+- [Q1: a question was empty while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
 - [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
 - [R2: a new fleet refused programs for facts that it had never had](r2-a-new-fleet-refused-programs-for-expired-facts.md)

@@ -6,6 +6,8 @@
 2. Add a stream to the schema. Send d000 a fact of it at 5, and close d000 through 100.
 3. Ask for that stream's facts, with no `through`. The reply is only `{"done":true}`. With `through=100` it has the fact.
 
+**Found by** the promise check.
+
 **The cause.** A new stream begins closed as far as a depot's others (G2), and its log does not mention that stream until its next close. `DepotPoll` took a stream that a reply lacked for one that had never been closed, so the question ended before the first fact.
 Any depot that had not closed since the stream was added did this, and not only one that had left. A question that reads no stream goes by all of them.
 
@@ -15,7 +17,4 @@ Any depot that had not closed since the stream was added did this, and not only 
 
 **What it cost.** Nothing.
 
-## A relative that is open
-
-At cb25f974, the promise check's `connectors` with seed 830 got the same reply for a question about a table, while d003 was joining.
-The likely cause is that `DepotPoll` takes a newcomer that has not closed yet for one that is closed nowhere, and ignores the time at which it joined. `RestartRecovery.closeOf` does allow for that. No fix has been tried, and it has no test.
+A relative showed [while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md).

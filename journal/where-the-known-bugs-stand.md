@@ -87,7 +87,7 @@ Those are fixed. [The README](../README.md#known-issues) lists the ones that are
 - **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the fixes that the last attacks led to.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
 - **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 24,000 new seeds on many commits, and we want 50,000 on the last. About one in 1,500 of the latest failed, on a refused replacement of a blinded program, which is since fixed in part.
-  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-done-without-its-answers.md#a-relative-that-is-open).
+  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
 
 These changes to checks still need a second reader: the three that [the third reading](m4-the-simulators-excuses.md#the-third-reading) made stricter, and the stamp of `sliding_count` in the promise check. The changes to its `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.

@@ -77,14 +77,7 @@ final class QuestionFleet implements Caller {
             OptionalLong.empty(),
             SmallFleet.genesis(checked, 3, 0, 2, shards).fleet());
     catalog = new FakeCatalog(world, genesis);
-    for (String depot : genesis.fleet().sites().keySet()) {
-      for (String name : SmallFleet.nodes(depot, 0)) {
-        members.put(
-            name,
-            world.start(
-                name, host -> new DepotNode(host, genesis, catalog.at(host), SmallFleet.cipher())));
-      }
-    }
+    genesis.fleet().sites().keySet().forEach(this::startDepot);
     for (String name : genesis.fleet().tallies()) {
       tallies.put(
           name,
@@ -97,6 +90,19 @@ final class QuestionFleet implements Caller {
               }));
     }
     world.run(1_000);
+  }
+
+  void startDepot(String depot) {
+    for (String name : SmallFleet.nodes(depot, 0)) {
+      members.put(
+          name,
+          world.start(
+              name, host -> new DepotNode(host, genesis, catalog.at(host), SmallFleet.cipher())));
+    }
+  }
+
+  Machine<DepotNode> member(String name) {
+    return requireNonNull(members.get(name));
   }
 
   Machine<TallyNode> tally(String name) {

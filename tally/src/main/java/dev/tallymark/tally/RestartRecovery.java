@@ -157,7 +157,7 @@ final class RestartRecovery {
         IntStream.range(0, known.closes().streams()).mapToObj(known.closes()::through).toList();
     List<Long> closes =
         IntStream.range(0, others.size())
-            .mapToObj(stream -> Math.min(others.get(stream), firstClose(site, stream)))
+            .mapToObj(stream -> Math.min(others.get(stream), site.firstClose(stream)))
             .toList();
     if (!closes.equals(others)) {
       ends.putIfAbsent(site.depot(), new LogEnd(0, 0, closes, Time.NEVER, Time.NEVER));
@@ -167,13 +167,6 @@ final class RestartRecovery {
                   .map(depot -> requireNonNull(fleet.sites().get(depot)))
                   .toList());
     }
-  }
-
-  /** How far a depot is closed from the moment at which it joins. */
-  private static long firstClose(Site site, int stream) {
-    return site.status().closes().endedStreams().contains(stream)
-        ? Time.FOR_EVER
-        : site.joinedAt().orElse(Time.NEVER);
   }
 
   /**
@@ -415,7 +408,7 @@ final class RestartRecovery {
       return logged;
     }
     // A newcomer may reply before its first closes are committed. Progress came so far without it.
-    long first = firstClose(site, stream);
+    long first = site.firstClose(stream);
     boolean hasClosed = end.closes().stream().anyMatch(close -> close != Time.NEVER);
     return hasClosed && first != Time.FOR_EVER ? logged : first;
   }

@@ -68,6 +68,13 @@ public record Site(
     return joinedAt.isPresent() && !isWrittenOff() && !hasLeft();
   }
 
+  /** How far it is closed from the moment at which it joins, even while its log is still empty. */
+  public long firstClose(int stream) {
+    return status.closes().endedStreams().contains(stream)
+        ? Time.FOR_EVER
+        : joinedAt.orElse(Time.NEVER);
+  }
+
   public List<String> nodes() {
     return Stream.concat(Stream.of(owner, replica), spares.stream()).toList();
   }

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.question;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -118,6 +120,8 @@ final class DepotPoll {
     rounds.remove(name);
     silentBefore.addAll(round.missing.keySet());
     var roster = new Roster(round.sites.stream().map(Site::depot).toList());
+    var sites = new HashMap<String, Site>();
+    round.sites.forEach(site -> sites.put(site.depot(), site));
     var lengths = new TreeMap<String, Long>();
     round.replies.forEach((depot, end) -> lengths.put(depot, end.position()));
     long horizon =
@@ -127,18 +131,20 @@ final class DepotPoll {
             roster,
             genesis.schema().streams().size(),
             horizon,
-            (stream, depot) -> closeOf(round, roster.names().get(depot), stream));
+            (stream, depot) ->
+                closeOf(round, requireNonNull(sites.get(roster.names().get(depot))), stream));
     var logs =
         new DepotLogs(
             closes, lengths, List.copyOf(round.missing.keySet()), new TreeMap<>(round.replies));
     round.askers.forEach(asker -> asker.accept(logs));
   }
 
-  private static long closeOf(Round round, String depot, int stream) {
-    if (round.replies.get(depot) instanceof LogEnd end) {
-      return end.closeOf(stream);
+  private static long closeOf(Round round, Site site, int stream) {
+    if (round.replies.get(site.depot()) instanceof LogEnd end) {
+      // A newcomer may reply before its first closes are committed.
+      return Math.max(end.closeOf(stream), site.firstClose(stream));
     }
-    boolean writtenOff = !round.missing.containsKey(depot);
+    boolean writtenOff = !round.missing.containsKey(site.depot());
     return writtenOff ? Time.FOR_EVER : Time.NEVER;
   }
 
