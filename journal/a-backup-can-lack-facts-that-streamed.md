@@ -1,5 +1,7 @@
 # A backup could lack facts that streamed ahead of their seal
 
+**Found by** the simulator, seed 10000290.
+
 **How it showed.** In the simulator's seed 10000290 an answer streamed from a site's facts, and the site lost both disks 52 ms later. It was restored from a backup without those facts, passed [the check](d7-a-restored-site-acknowledged-facts.md), and served.
 A twin keeps such tuples, while its sibling, or a later program, may not have them. So later answers could contradict each other, and none had a label.
 

@@ -1,5 +1,7 @@
 # A change of priority left the answering version in its old lane
 
+**Found by** reading.
+
 **How it showed.** By reading: with a version or a table scheduled ahead, a program said `critical` while the run that was answering stayed where it was.
 
 **The cause.** The call moved only the program's own run, which is that of its newest version.

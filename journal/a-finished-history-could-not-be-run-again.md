@@ -1,5 +1,7 @@
 # A finished `ingest --history` could not be run again
 
+**Found by** [the promise check](promise-check-after-the-fixes.md).
+
 **How it showed.** Run again after a load that had ended, or was killed just before its exit, it exited with 1 and called the history late, although every row was stored.
 
 **Cause.** The load deleted its progress file, which alone says that these files have been sent, so that a depot may close by the clock already.

@@ -1,5 +1,7 @@
 # A replacement waited for closes that a newcomer had never made
 
+**Found by** the simulator, seed 2021052.
+
 **How it showed.** In seed 2021052 of the simulator, with `-Dtallymark.replacing=100`, a replacement got 503 for as long as it was asked for, in a fleet that had healed.
 
 **Cause.** A tally node that has restarted asks every depot where its log ends, and vouches for a program once that has come so far again. A sponsor had logged a newcomer at 14 and had then closed through 23, and the catalog admitted the newcomer only after the node had asked.

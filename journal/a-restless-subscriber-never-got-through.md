@@ -1,5 +1,7 @@
 # A subscriber that changed nodes often never got through a burst
 
+**Found by** [the checks from outside](promise-check-after-the-fixes.md), in `checks/run.py`.
+
 **How it showed.** `checks/run.py spill --seed 42` and `backlog --seed 51` failed once their subscribers went on changing nodes in the middle of a burst. The nodes had all answers, but one subscriber's `progress` stood still for a minute.
 
 **Cause.** A cursor had a place in one node's log only. At any other node the subscriber began again at its last `progress`, and 100,000 answers with one time have none between them.

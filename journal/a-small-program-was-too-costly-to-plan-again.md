@@ -1,5 +1,7 @@
 # A small program was too costly to plan again
 
+**Found by** the simulator, seed 2000633.
+
 **How it showed.** The simulator's seed 2000633 spent most of two minutes in the analyzer. A program of four rules was then refused as too complex, when it was added across a change of a table.
 
 **Cause.** Nothing hung: all of that work was within the budget of steps, which is 16 drafts for a version with one predecessor. The program has buckets of three widths within one another.

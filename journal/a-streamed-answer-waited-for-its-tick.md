@@ -1,5 +1,7 @@
 # An answer that needed no close waited for one
 
+**Found by** the simulator, seed 10000842.
+
 **How it showed.** In the simulator's seed 10000842, an answer with no need did not come while a depot was silent, nor afterwards until every depot had closed again.
 
 **The cause.** `TickLimit` makes no tick beyond the closes that a program's rules wait for, since a rule with a tick must wait. A wait inside a count that streams satisfies the analyzer. But if the count's threshold holds of 0, the rule gives its row with nothing counted, and so with no wait.

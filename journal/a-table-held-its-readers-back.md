@@ -1,5 +1,7 @@
 # A table held its readers back while they were planned
 
+**Found by** someone who is not on record.
+
 **How it showed.** A table with no `from` stopped the answers of all its readers for as long as the costliest took to plan, which can be 40 s for each of its versions.
 
 **The cause.** A plan depends on the table's time. The earliest time is known only behind a fence, so the fence stood through all the planning.

@@ -1,5 +1,7 @@
 # A wait with no value hid the other waits of its rule
 
+**Found by** the simulator, seed 5070.
+
 **How it showed.** Seed 5070 with `-Dtallymark.replacing=100` lost an answer of a rule that had `bucket(t, 0ms)` inside a negation.
 The same cause gave false alerts for a window such as `u <= max(t + 1h, t + 1h / n)` in a nested or derived negation, for facts with `n = 0`.
 

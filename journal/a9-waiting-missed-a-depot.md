@@ -1,5 +1,7 @@
 # A9: `waiting` missed a depot, or names one too many
 
+**Found by** the review of 08e68a77, as K35, for the missed depot. Who found the failed trial is not on record.
+
 **How it showed.** Where each candidate has several waits, `waiting` looked at 100,000 of them, and missed a depot that only later ones wait for.
 If a candidate passed a bound of the engine while `waiting` tried it, the reply left out all of that shard's candidates.
 

@@ -1,5 +1,7 @@
 # Blinding shortened a wait
 
+**Found by** reading, in an attack on [the fix for waits that were too short](waits-that-were-too-short.md).
+
 **How it showed.** A relation had parcels from one rule and listed values from another, and gave a negation the end of its window. With blinded parcels the answers came on fewer closes than without.
 They were true, but a run with a `start` dropped rows that its guards had let through, and that the run before it leaves out.
 

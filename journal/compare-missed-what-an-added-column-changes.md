@@ -1,5 +1,7 @@
 # `programs compare` missed what an added column changes
 
+**Found by** someone who is not on record. The second person who [tried variants from outside](variants-tried-from-outside.md) mended it.
+
 **How it showed.** After a column had been added, `programs compare` said that a count of whole facts would stay the same, although the replacement then counted more.
 
 **Cause.** It asked both texts under the newest schema, while a running program keeps the one that it was deployed under.

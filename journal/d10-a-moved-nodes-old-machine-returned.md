@@ -1,5 +1,7 @@
 # D10: The old machine of a moved node took its name over
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** An old owner ran for a few seconds, and its replica never found the new one again. When both members had been moved, their old machines formed a pair, and acknowledged 300 scans that were lost.
 
 **Cause.** Nothing told two machines with one name apart, except a revocation, which needs TLS and a line to the catalog.

@@ -1,5 +1,7 @@
 # D11: Success was reported for what was not written
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** With standard output on a full disk, commands exited with 0. `append` with `Late.KEEP` returned an expired fact's position as if the fact had been kept.
 
 **Cause.** `System.out` swallows errors. `append` treated every 409 alike.

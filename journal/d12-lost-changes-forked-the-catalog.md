@@ -1,5 +1,7 @@
 # D12: lost changes forked the catalog
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 It was admitted and had not been reproduced. Both halves now are. Voters that went back to old disks while a depot was silent used that depot's newest version for another change, and the depot never took it. If the lost change had swapped in a spare, the member that was left out could form a second pair with another spare, and both pairs acknowledged facts.
 

@@ -1,5 +1,7 @@
 # D13: changes were confirmed and not made
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 A node that was cut off answered 200 to a resume and to a change of priority, and made neither. A resume that raced with another change got 200 and did nothing. A node that had not heard of a new column refused a good program with 422.
 

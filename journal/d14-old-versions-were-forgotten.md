@@ -1,5 +1,7 @@
 # D14: answers could not be derived again after 64 versions
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 A program read a relation that got a new table each day. After 70 days the tally nodes lost their disks. Every fact was stored, but the program was suspended for good.
 

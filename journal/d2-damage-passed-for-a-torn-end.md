@@ -1,5 +1,7 @@
 # D2: Damage in a write-ahead log passed for a torn end
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** With one wrong bit in each member's write-ahead log, a site came back with 600 of 2,000 acknowledged facts, said nothing, and deleted both logs.
 
 **Cause.** RocksDB stops at the first bad record, and the log cannot say whether that record had ever been synced. Good records after it prove nothing, since a disk may write pages in any order.

@@ -1,5 +1,7 @@
 # D3: A history load skipped rows, and closed their time
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A load that was stopped and then run against another fleet sent only the rest, and exited with 0. So did one whose `.gz` file had a damaged member.
 
 **Cause.** The file of progress said what had been stored, but not where. The JDK takes whatever follows a gzip member and is not a header for the end of the file.

@@ -1,5 +1,7 @@
 # D4: `ingest` stored a default in place of a value
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A column was added while one depot was cut off. A CSV file with that column was stored with the default, at every depot.
 
 **Cause.** The command took the schema from any one depot's copy, and left out other columns without a word.

@@ -1,5 +1,7 @@
 # D5: The Kafka source skipped records after a power cut
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A broker lost the end of a partition, and new records got the same offsets. The source went on from its old offset, and closed over them.
 
 **Cause.** Offsets were committed without their leader's epoch, so Kafka's client could not tell that the log had been cut back.

@@ -1,5 +1,7 @@
 # D6: one scanner's wrong year expired the facts of another depot
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Under a manual clock, one scan and one close that were 70 years ahead deleted the facts of a depot that had left, and no program that looks back could be added again.
 
 **Cause.** The catalog raised `expired_through` on any one depot's word.

@@ -1,5 +1,7 @@
 # D7: A restored site acknowledged facts that broke its closes
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** After `tallymark restore` of an old backup, scans before a confirmed close got 200 until a twin contradicted the log. They were lost when the newer disk came back.
 
 **Cause.** A restored store looked like that of a depot which had been switched off, and such a depot must serve while it is cut off.

@@ -1,5 +1,7 @@
 # D8: One bad block at each member stopped a site for good
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** One bit was flipped at each member. Both set their stores aside and said that every copy was lost, though every fact was intact on one disk or the other.
 
 **Cause.** Nothing read a store once it had been set aside.

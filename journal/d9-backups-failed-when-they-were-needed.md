@@ -1,5 +1,7 @@
 # D9: Backups failed when they were needed
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A spare's backup was taken and restored without complaint, and the site never served. `backup` of a stopped node upgraded its store, past the check that guards programs' state.
 And the runbook's steps for the catalog left the backup unused.
 

@@ -1,5 +1,7 @@
 # K10: The upgrade from version 1 guessed how far answers had come
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** By reading. A program whose first facts had expired went on from a little before its twins' checkpoints, and announced that time as `progress`. Answers that were further behind were missed in silence.
 
 **Cause.** Version 1 stored no progress, and a checkpoint's place in the logs says nothing certain about what has been derived or delivered.

@@ -1,5 +1,7 @@
 # K17: plans were outside every quota of memory
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** By reading and by measuring only. A source of 242 characters had a plan of 20 KB, which the catalog counted as 400, and decoded plans took two to three times their length. So one analyst's share of the catalog could take hundreds of MiB at each tally node.
 
 **Cause.** The catalog's limit is there to fit a message, and does not follow the heap.

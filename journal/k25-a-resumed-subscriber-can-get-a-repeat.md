@@ -1,5 +1,7 @@
 # K25: a resumed subscriber can get a repeat (fixed in part)
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** At another node, or after a restart, an answer from before the last `progress` came again. Nothing was lost, and the clients drop the repeat.
 
 **Cause.** A cursor said what a subscriber has by a time, by the digests of at most 512 answers that ran ahead of that time, and by a position that only one run of one node could use.

@@ -1,5 +1,7 @@
 # K27: A twin refused a receiver for ever
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** Facts had expired. One twin of a shard was down while the other trimmed its outbox, and then both twins of the shard that they feed went back to old disks.
 Answers went on, but those two nodes never became whole, and the outbox was never trimmed again.
 

@@ -1,5 +1,7 @@
 # K28 and K29: two limits that stay, and one that went
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 - **A reader of all history keeps a table from changing, once facts have expired.** Its answers under the new table are a function of all facts. Two histories that differ only in expired facts can leave the same state under the old table, as when that table joined none of them,
   and have different answers under the new one. So no fleet can give those answers. A table replaces every reader or changes nothing, and to end an analyst's program in silence is no better. The 422 names the program, and the admin may delete it.
 - **No depot can join once every other is closed for ever or written off.** Subscribers have then been told a `progress` through all time, which says that no further answer will come. Any fact of a newcomer could give one, or refute one that was final.

@@ -1,5 +1,7 @@
 # K30: a capped program held up its twin's checkpoint
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** While the catalog was down, a twin with 2 MiB of one program's undisclosed answers stopped saving. That held up expiry and moves in its lane.
 
 **Cause.** Such a program was given no more turns, and only a program at rest can be saved.

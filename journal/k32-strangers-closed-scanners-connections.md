@@ -1,5 +1,7 @@
 # K32: strangers could close a scanner's new connections
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** By reading. A few hundred idle connections, each from its own address, filled the strangers' table. A scanner that then opened two at once was its largest owner, and lost one at once, with no flood.
 
 **Fix.** Where no address holds many, the oldest connection of all is closed. `ConnectionBudgetTest` shows it.

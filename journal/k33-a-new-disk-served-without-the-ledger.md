@@ -1,5 +1,7 @@
 # K33: A new disk served without the ledger
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** A member on an empty disk let facts be acknowledged up to a second before it had its partner's ledger of disclosures. If the partner's disk was lost in that time, the ledger was too.
 
 **Cause.** The log and the ledger are copied apart, and a request for the ledger that is lost is repeated only after up to a second.

@@ -1,5 +1,7 @@
 # K33: `why` disclosed more than it showed
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** An explanation that showed 25 parcels had 200 disclosed, and charged to its caller's cap.
 
 **Cause.** A probe is a program, and twins have every answer of a program disclosed.

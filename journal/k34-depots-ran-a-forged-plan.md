@@ -1,5 +1,7 @@
 # K34: depots ran a forged plan
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** A plan that was compiled for a schema with nothing private was put in the catalog, and a private value came out as an answer.
 
 **Cause.** Only the tally nodes checked plans.

@@ -1,5 +1,7 @@
 # K35: `waiting` named no depot while disclosure was stuck
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **Cause.** It listed only missing closes, and such answers have all their closes.
 
 **Fix.** Once a request for values has been tried three times, the depots that were asked are listed with the stream `(disclosure)`.

@@ -1,5 +1,7 @@
 # K36: trials and descriptions were not of what runs
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** A trial and an estimate read the founding tables. The description of a program said what this build would send for its newest source, which need not be what leaves the depots.
 
 **The cause.** Each compiled the bare source.

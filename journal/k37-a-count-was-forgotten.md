@@ -1,5 +1,7 @@
 # K37: a count was forgotten, and `explain` accepted too much
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** The count of undefined results fell to 0 once a depot and the twins had restarted. `explain` and `test` accepted programs that every fleet refuses as `too-large`.
 The third part, rows that `eval` wrote alike, was [W17](w17-eval-and-whole-powers-changed-values.md).
 

@@ -1,5 +1,7 @@
 # K38: a tally node that was cut off looked healthy
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 **How it showed.** Its health was 200 for minutes, while its subscribers got nothing.
 
 **Cause.** Health said only that it had caught up once since its start.

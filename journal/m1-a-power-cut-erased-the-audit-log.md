@@ -1,5 +1,7 @@
 # M1: A power cut erased lines of the audit log
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** An admin's token was issued, and the power went 6 s later. The token worked, and the log had no line about it.
 
 **Cause.** `AuditLog` never synced.

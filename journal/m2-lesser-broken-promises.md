@@ -1,5 +1,7 @@
 # M2: lesser broken promises
 
+**Found by** the review of 08e68a77, in the project's own records.
+
 These were listed as known issues. What is still open has a test that is marked `@KnownBug`, unless its row says otherwise.
 
 | Id | Part | State |

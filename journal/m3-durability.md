@@ -1,5 +1,7 @@
 # M3: Smaller points about disks and backups
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 The cases on real processes were run by hand, once each.
 
 | suspicion | verdict | test |

@@ -1,5 +1,7 @@
 # M3: suspicions about the language, the engine and long lives
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 | suspicion | verdict | test |
 | --- | --- | --- |
 | The filter on a version's tenure can halt the nodes, as a `start` did | Confirmed earlier by seed 303953, and fixed with [W1](w1-a-withheld-derivation-hid-a-later-one.md) | `SplitByTimeTest` |

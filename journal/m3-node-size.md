@@ -1,5 +1,7 @@
 # M3: the suspicions about a fleet's size and age
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 | suspicion | verdict |
 | --- | --- |
 | Two extracts of one author can be made to share their 64-bit id, in about 2^32 tries | **Confirmed by reading, and fixed.** A twin routes shared tuples by that id alone. The catalog now refuses a change that brings an extract with the id of a different one (`ExtractIds`). `CallerLimitsTest.twoDifferentExtractsCannotShareAnId` shows it with forged ids; we did not search for a real pair. By chance the refusal meets one deploy in 10^15 |

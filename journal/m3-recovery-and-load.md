@@ -1,5 +1,7 @@
 # M3: the suspicions about recovery and load
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 | suspicion | verdict |
 | --- | --- |
 | Rests grow with a pause, without a limit | **Confirmed and fixed.** One stalled write put the next checkpoint off for minutes (`StalledCheckpointTest`). A step now counts as 200 ms at most. The rests after a cut, a preview and the dropping of rows have limits too, with no test |

@@ -1,5 +1,7 @@
 # M3: Smaller faults of the commands and connectors
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 | how it showed, and why | fix | test |
 | --- | --- | --- |
 | The backup of a stopped node was dated at the time of the command, though a spare may have taken more facts since | it is dated at the store's last write, and the command says what it may lack | `BackupIT` |

@@ -1,5 +1,7 @@
 # M3: Smaller faults in security
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 | how it showed | what became of it | test |
 | --- | --- | --- |
 | Any token could fill a disk through the audit log | fixed; see [X5](x5-answers-filled-every-disk.md) | `AuditAllowanceTest`, `AbuseIT` |

@@ -1,5 +1,7 @@
 # M3: Suspicions about versions, tables and promises
 
+**Found by** the review of 08e68a77, as suspicions and smaller points.
+
 | suspicion | verdict | test |
 | --- | --- | --- |
 | A change of priority moves only the newest version | It did, and now moves them all. A later version's 422 could then come after an earlier one had moved, and so with a resume. All are now checked first | `ChangesThatWouldWaitTest`, `ApiTest` |

@@ -1,5 +1,7 @@
 # M4: tests that failed now and then
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** `ProxyServerTest.faultsReachTheReceiverJustAsTheyAreCounted` failed in three ways. The wire fuzzer covered other code in each run of one seed,
 and the jqwik properties drew a new seed each time, so either could meet an old defect on any commit. None of this was a fault of the product.
 

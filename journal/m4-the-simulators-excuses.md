@@ -1,5 +1,7 @@
 # M4: what the simulator let through
 
+**Found by** the review of 08e68a77.
+
 A review listed the places where the simulator's checks accepted too much. Each is now gone, or is described here with what it can still hide.
 
 | where | what it let through | now |

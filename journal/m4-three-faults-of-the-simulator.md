@@ -1,5 +1,7 @@
 # M4: the simulator did what no node would
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 Seeds 70223 and 308489 halted a node with "a schema is known before a plan that needs it". Seed 1304991 had a good change refused.
 

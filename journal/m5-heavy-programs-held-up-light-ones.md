@@ -1,5 +1,7 @@
 # M5: heavy programs held up light ones that caught up beside them
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Twenty negations over six million facts took 24 s alone, and 48 to 52 s beside twenty sliding counts, on a busy machine. For stretches of 10 s they hardly moved.
 
 **Cause.** A program that has worked for two million steps without a rest gets a twentieth of the thread. A light program that catches up does just that, while the heavy ones rested now and then and so stayed among the quick.

@@ -1,5 +1,7 @@
 # N10: After a power cut soon after `up`, no node started
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** The power went 6 s after `up`. Every file in `runtime/` was empty, and `up` took the directory for whole.
 
 **Cause.** `Image` renamed its draft into place without syncing it.

@@ -1,5 +1,7 @@
 # N11: Clients stalled in silence
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Both connections of a subscription came to be at one node, which was then cut off. Half a reply was awaited for ever. `ingest` never finished on a slow line, nor a history load whose first rows had expired. A `FactWriter`'s callback could wait for its own thread.
 
 **Cause.** Attachments moved without regard to each other, and keep-alives passed for health. A request's timeout covered all of the upload and none of the reply's body. The load stopped at any expired row.

@@ -1,5 +1,7 @@
 # N12: a new table stopped its readers while a depot was off
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A depot had closed a week ahead and was switched off. A new table got 200, and a critical reader stood still until the depot was back.
 
 **The cause.** The new version had to read that depot's last facts, and nothing checked that.

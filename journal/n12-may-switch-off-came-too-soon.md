@@ -1,5 +1,7 @@
 # N12: `may_switch_off` was true before the twins had saved the close
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A lane got its first program, and a depot closed ahead. It was switched off on the word of the reply, a twin restarted, and the program waited for the whole holiday.
 
 **Cause.** A checkpoint with no program vouches for the whole log. The depot and the twin both looked only at that position, and not at the version of the catalog that it was saved under.

@@ -1,5 +1,7 @@
 # N13: a new depot never closed, or was never admitted
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** In a fleet that had loaded its history and gone on the wall clock, a new depot never closed. If every depot had closed some stream for ever, a new one was never admitted.
 
 **Cause.** A depot with no setting in its log went by the founding clock. A depot with a stream that was closed for ever would not carry the news of another.

@@ -1,5 +1,7 @@
 # N14: a fence outlived the catalog's quorum
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** One of two tally nodes stopped while a table was being agreed on. At the other, the table's readers gave no answer and no `progress` until the quorum was back.
 
 **The cause.** Only a change of the catalog lifted a fence. It stood through two polls, a wait for the sites and all the planning, which takes seconds with many readers.

@@ -1,5 +1,7 @@
 # N15: A rolling upgrade stopped at its first node, and one plan stopped a lane
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** The first node that was upgraded from version 1 refused its partner, never got well, and could not go back. And a tally node that could not run one stored plan took no answers of that whole lane (K20).
 
 **Cause.** The documents gave one way to upgrade, whatever the versions of the wire format. An answer named the send of the plan that it came from, so a node without that plan could not file it, and held up all that followed.

@@ -1,5 +1,7 @@
 # N15: old nodes were sent what they cannot read
 
+**Found by** the promise check, which saw a rolling upgrade halt old nodes. Which of these forms it met is not on record. Fixes had caused them, after the review of 08e68a77.
+
 **How it showed.** During a rolling upgrade from 08e68a77, a replacement, or a program whose window ends at a quotient, halted the depots that still ran the old build.
 By reading, an old member that took over during a holiday broke its site's promise, and an old tally node that copied a new twin lost that twin's packed answers.
 

@@ -1,5 +1,7 @@
 # N16: a depot forgot to go on after a costly entry
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A program that was alone in its lane, and had costly facts, got a few stored batches and then nothing, with no fault. Seeds 1300756, 1304581 and 1307531 met it.
 
 **Cause.** The pack lost all its members at a costly entry and stopped. They joined it again in the same turn, but `LogReader.fill` asked for no further turn.

@@ -1,5 +1,7 @@
 # N17: one silent depot and one deploy stopped running programs
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** While one depot was silent, somebody deployed a program that read one more column. A healthy depot then fell behind for a moment, and the running programs got nothing more from it.
 
 **Cause.** An arrangement with a successor was no longer fed from depots that were far behind. Its readers could not move to the successor, which lacked the rows of the silent depot. A depot that was heard but could hear nothing had the same effect, since backfills keep level with the slowest depot that is heard.

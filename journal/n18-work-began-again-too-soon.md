@@ -1,5 +1,7 @@
 # N18: work began again sooner than it could finish
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A burst of deploys starved the running programs of a depot that was 300 ms away. Over a line with a round trip of 5 s, a new program never got its history. The hand-over from a backfill could repeat for ever.
 
 **Cause.** Each deploy opened every flow anew, whether or not the last had brought anything. A pass was given up 5 s after it was asked for. And by the time that the live flow took over from a pass, the log had grown so much that the programs counted as far behind again.

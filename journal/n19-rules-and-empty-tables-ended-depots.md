@@ -1,5 +1,7 @@
 # N19: rules and emptied tables ended depots
 
+**Found by** the review of 08e68a77 for N19, at the twins. Who found these four ways at a depot is not on record; three relatives were found by reading.
+
 An analyst's programs ended a depot's owner with 128 MiB of heap in four ways. Each was seen on real processes before its fix, and not after.
 
 | programs | cause | fix |

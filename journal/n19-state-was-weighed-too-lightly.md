@@ -1,5 +1,7 @@
 # N19: state was counted at a fraction of its heap
 
+**Found by** the review of 08e68a77.
+
 Each of these ended both twins with an `OutOfMemoryError`, and nobody was suspended first.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # N2: a crowded lane waited for the wrong depot
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Once memory was 60% full, a depot that had left, or one stream that was closed ahead, stopped every large program for good.
 
 **Cause.** Twins and depots both judged a depot by its greatest finite close of any stream. One that had left thus stayed the slowest for ever,

@@ -1,5 +1,7 @@
 # N20: age wore the fleet out
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 The sources of ended versions filled the catalog, so that nobody could deploy or ask. After 319 daily tables no table could ever be put again. A subscriber that resumed at another node waited until that node had read all of the program's answers.
 

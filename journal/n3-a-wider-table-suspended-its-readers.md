@@ -1,5 +1,7 @@
 # N3: a table with an added column suspended the relation's older readers
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A static relation gained a column and then a table. Every program of the founding schema that read it was suspended with `Malformed`, for good.
 
 **Cause.** `Engine.Setup` and `AddedColumns.fit` cut rows to the planned columns only if the plan's schema had been revised. It is the table that is newer.

@@ -1,5 +1,7 @@
 # N4: a change of the catalog was larger than a message
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 A relation had had 50 tables. A large program that was deployed from the beginning got a plan for each, and the node halted with "a message fits a frame".
 

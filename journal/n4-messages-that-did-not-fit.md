@@ -1,5 +1,7 @@
 # N4: a message that did not fit a frame halted its sender
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A legal upload that left out a column with a long default halted the owner at every start. One call of `held` halted both twins.
 
 **Cause.** Only a body's own bytes were counted. A preview tested its size before it added a row, and not after.

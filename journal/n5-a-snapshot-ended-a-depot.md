@@ -1,5 +1,7 @@
 # N5: the snapshot before expiry ended a depot's owner
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** With retention on, a program that kept much at a depot, within its quota, made the owner run out of heap after every restart.
 
 **Cause.** The state was built in one array and copied, outside any quota, on its way into the log and on its way back.

@@ -1,5 +1,7 @@
 # N5: the answers of one close filled both twins
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A rule that a depot decides by itself had 2.5 million answers at one close. Both twins ran out of heap, again after each restart.
 
 **Cause.** A depot sends all that follows from a close before its seal. The `Notary` held those answers in a list that nothing counted, and saved them in one array.

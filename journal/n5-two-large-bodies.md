@@ -1,5 +1,7 @@
 # N5: two large bodies ended both members of a small depot
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** With 64 to 128 MiB of heap, both members got 16 MiB at once, and ran out of heap.
 
 **Cause.** Facts were counted by number. Their bytes are copied as they are forwarded, logged and replicated, and the peer's come as well.

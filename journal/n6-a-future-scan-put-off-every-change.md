@@ -1,5 +1,7 @@
 # N6: an answer of the far future put off every change
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** An answer streamed from a scan of 2099. A table with no `from` then got 200 and took force in 2099, for every reader.
 
 **The cause.** A change cannot begin before an answer that has been delivered, and the fleet chose that time however far off it was.

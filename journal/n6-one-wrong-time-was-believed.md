@@ -1,5 +1,7 @@
 # N6: one wrong or early time was believed by the whole fleet
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A scan of 2099 was taken, and put off every new table. One large upload of such scans stopped expiry at its depot. A close in microseconds, or one for a holiday, got programs with a tick suspended.
 
 **Cause.** No fact, and no close of a manual depot, was compared with the time of day. Expiry would carry no entry of over 256 KiB. Ticks were made up to the greatest close of any depot, though nothing could come of them yet.

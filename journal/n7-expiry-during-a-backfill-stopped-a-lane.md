@@ -1,5 +1,7 @@
 # N7: facts that expired during a backfill stopped a lane
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A new program needed one more column, and a step of expiry came within seconds. Every program of the lane stood still for good, in silence.
 
 **Cause.** The new arrangement was ordered from the oldest fact, so that an older program could move to it. The depot let those facts go, and then refused the whole flow. No reader needed them, so none was blamed and nothing changed.

@@ -1,5 +1,7 @@
 # N9: A disk that hung stopped its depot beside an idle spare
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A replica's sync did not return. Every call got 503, every health was 200, and the spare was not used.
 
 **Cause.** The node's first thread went on answering its partner, and nothing looked at how long a sync took.

@@ -1,5 +1,7 @@
 # P8: one wide batch got programs suspended that keep nothing
 
+**Found by** someone who attacked [the fix of N19](n19-rules-and-empty-tables-ended-depots.md).
+
 **How it showed.** Sixty programs only passed a column on. After one batch of 1 MB with long routes, a depot with 128 MiB suspended 25 of them for memory. It did so again when they read the batch later.
 
 **Cause.** An entry with a fact that derives over 1 KiB is evaluated by each reader alone. All began it at once, and each then kept its grown engine and its last derivation for good.

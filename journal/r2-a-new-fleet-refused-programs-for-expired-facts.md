@@ -1,5 +1,7 @@
 # R2: A new fleet refused programs for facts that it had never had
 
+**Found by** the promise check, in `unusual-expiry` with seed 813.
+
 **How it showed.** A fleet was founded with a retention of seven days. Two seconds later, a program that reads all facts got 422, because "facts have expired".
 
 **Cause.** The retention's floor followed the closes, whether or not any depot had something to drop.

@@ -1,5 +1,7 @@
 # W1: a withheld derivation hid a later one
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** With a `start` or a replacement, nodes had different answers for good, or every tally node halted on "no answer comes after the progress that covers it". No fault was needed.
 
 **Cause.** An engine keeps the stamp of a row's first derivation, in every relation. The twin dropped answers that were stamped up to the start, after the engine had recorded them.

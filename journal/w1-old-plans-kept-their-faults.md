@@ -1,5 +1,7 @@
 # W1: the plans of an earlier build kept its faults
 
+**Found by** the review of 08e68a77 for W1. Who found this relative of it is not on record.
+
 **How it showed.** After an upgrade, a running program with a `start` still lost rows by the order of arrival, and one with a wait that may have no value still gave false ones. A resume did not mend a program that reads everything, since it keeps a plan that reads no more than a new one.
 
 **Cause.** Nodes run the stored plan, and the fixes of [W1](w1-a-withheld-derivation-hid-a-later-one.md), [W4](w4-the-guards-of-an-end-dropped-answers.md) and [undefined waits](a-wait-with-no-value-hid-others.md) are in the planner.

@@ -1,5 +1,7 @@
 # W10: a node on an old disk gave the answers of replaced rules
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A tally node started on a disk from before a replacement, and reached the depots but no other tally node. It delivered the old version's answers past their end, kept them, and lent them to other nodes.
 
 **The cause.** With no quorum, a starting node took answers by its own copy of the catalog.

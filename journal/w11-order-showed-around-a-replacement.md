@@ -1,5 +1,7 @@
 # W11: the order of arrival showed around a replacement
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Of two like parcels, one was an answer of the new version. A row had `version` 2 at one node and 1 at another, for good. An expired row came again from a version with a longer window.
 
 | cause | fix |

@@ -1,5 +1,7 @@
 # W12: a write-off changed what subscribers had had
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** After a write-off, a window that had been counted got a second, lower count, below a `progress` with no label. A change of priority gave false alerts for the past. A delivered answer stayed missing at a node that had been away.
 
 **The cause.** A write-off goes by the twins' checkpoints, which can be behind what some node has delivered, and a fresh run has nothing of the lost site. The log took any labeled answer, and nodes copied answers only to fill a gap.

@@ -1,5 +1,7 @@
 # W13: answers were delivered before they were synced
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Every machine lost power just after an alert, and the site was restored from its backup. The alert was gone, nobody noticed that the backup was too old, and a false alert came in its place.
 
 **The cause.** Answers and `progress` were synced up to a second after their delivery. So was the point in the depot's log by which a twin knows an old copy.

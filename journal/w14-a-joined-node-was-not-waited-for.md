@@ -1,5 +1,7 @@
 # W14: voters did not wait for a tally node that had joined later
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 The only voter went back to an old disk while a tally node that had been added later was cut off. The voter gave an id to a second program, and the joined node filed that program's answers under the first one's name.
 

@@ -1,5 +1,7 @@
 # W15: Clients passed a part off as the whole
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Python hid that answers had expired. Sinks believed another fleet's cursor, and went on past expired answers (K26). Subscribers ran on into another program of the same name. `verify`, the Java client, pages and `ask` dropped the label of a write-off (K22).
 
 **Cause.** A cursor did not name its fleet, and one of another program was taken for no cursor. The clients ignored members and events that they did not need.

@@ -1,5 +1,7 @@
 # W16: `why` and `held` guessed
 
+**Found by** the review of 08e68a77.
+
 | how it showed | cause | fix |
 | --- | --- | --- |
 | `refuted`, of a row that the version in force then gave | `Why` probed only the newest version | It probes each version that `progress` has not passed, and rules a row out only if all do |

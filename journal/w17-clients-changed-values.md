@@ -1,5 +1,7 @@
 # W17: The locale, the console and the Java client changed values
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** With no locale, an argument that is not ASCII matched nothing. The console rounded held rows, and showed no answers of a program whose name the schema had taken. The Java client stored `?` for half a character.
 
 **Cause.** The JVM decodes arguments by the locale. The console used `JSON.parse`, and compiled the source again for its columns. Java's encoder substitutes.

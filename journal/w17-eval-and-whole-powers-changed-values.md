@@ -1,5 +1,7 @@
 # W17: `eval` and `^` changed or dropped values
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** `eval` left out facts from before 1970, which a fleet answers from. `3 ^ 35` was three too low. Two rows with tabs in their symbols were written as one line.
 
 **Cause.** `--since` was 0 by default, as it was in a draft's trial and in a program's tests. Whole powers were worked out in floats. Symbols were never quoted.

@@ -1,5 +1,7 @@
 # W18: a full watch missed the later rows of some keys
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A program that held over two million rows, and joined them with an arranged stream, missed about one new key in 300.
 Answers were lost, alerts were false, or the twins disagreed and the tally nodes halted.
 

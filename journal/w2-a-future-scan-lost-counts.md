@@ -1,5 +1,7 @@
 # W2: a scan that was dated ahead lost another depot's count
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** One depot took a few scans that were dated hours ahead. When that hour came and another depot closed it first, that depot's final count was 0.
 
 **Cause.** Once `FutureRows` has moved a window's first row, `WindowCounter` folds nothing more into it, and counts it again when one of its partitions falls due.

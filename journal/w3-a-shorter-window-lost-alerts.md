@@ -1,5 +1,7 @@
 # W3: a shorter window lost alerts
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** `missing` was replaced at `T` by the same rule with 12 h for 24 h. No parcel that was last seen between 24 h and 12 h before `T` was ever reported. A table that shortens a wait did the same.
 
 **Cause.** The old rules make such a row final after `T`, and the new ones before it, so it belonged to neither version.

@@ -1,5 +1,7 @@
 # W3: rows were given up after eight versions
 
+**Found by** the review of 08e68a77 for W3. Who first met this relative of it is not on record; its silent form was found by reading.
+
 **How it showed.** A version waited until `t + strlen(p) * 100h`, and nine more of that kind followed it. Its open rows never came, and the reply only warned of that.
 By reading we found a silent relative: once a full catalog had dropped a program's ended versions, the next replacement lost their open rows, whatever their waits.
 

@@ -1,5 +1,7 @@
 # W4: the guards of an end dropped answers
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** `ask`, replacements and new tables lost answers whose need named no depot or had no time. A version between two others lost some more.
 
 **Cause.** `EndGuards` compared a need's time with the end even where the engine waits for nothing. Its comparisons also gave the analyzer bounds, so a guarded version stamped a row earlier than its neighbours did.

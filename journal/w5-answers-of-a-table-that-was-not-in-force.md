@@ -1,5 +1,7 @@
 # W5: answers came from a table that was not in force
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A table for next month gave a final answer at once, and could then not be corrected. A table with no `from` took force from the very beginning, behind answers of the table before it
 (seeds 70160, 303758, 1300958 and 1307472). If no program read the relation, a table began in the closed past, and a question had other final answers than before.
 

@@ -1,5 +1,7 @@
 # W6: a static relation that was an output kept its founding rows
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** After a new table, `.output region` gave the rows of the new table and those of the founding one.
 
 **Cause.** Such an output is a derived relation that copies the later table, and it has the static relation's name. `StageEngine` loaded rows into every table by its name.

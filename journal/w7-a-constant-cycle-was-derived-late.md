@@ -1,5 +1,7 @@
 # W7: a constant relation that recursed through a negation was derived late
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A program worked out a rota from its constants, by a cycle through a negation, and used it to say which depots another negation reads.
 Deployed over stored facts, it gave false answers with no needs. If only one twin did, the tally nodes halted.
 

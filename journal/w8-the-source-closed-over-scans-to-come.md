@@ -1,5 +1,7 @@
 # W8: The Kafka source closed over scans that were still to come
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** It gave no grace after an outage of Kafka that it had spent waiting for the depot. A wrong clock at its machine closed the depot days ahead. `depot clock wall --all` handed its depot to the clock, and it checked only one member's clock (K26).
 
 **Cause.** It noticed trouble only in its own calls, trusted its own time of day, and a setting in the depot's log overrode `manual-depots.txt`.

@@ -1,5 +1,7 @@
 # W9: a change began behind a subscriber
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** One tally node delivered an answer or a `progress`, and then was killed or lost its disk while a depot was silent. A replacement was accepted at an earlier time, so the answer was withdrawn, or the subscriber's cursor skipped
 the new version's answers. The same happened to an answer beyond the closes that was still being derived again, and to all the past of a suspended program (seed 1303896).
 

@@ -1,5 +1,7 @@
 # W9, K27: holidays and stalled programs held changes up
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** After a tally node had restarted, replacements and tables got 503 until every depot on holiday had been on, and a stalled program could not be replaced at all.
 If a depot had left by a plain close for ever and was off, a replacement was accepted and then stood still.
 

@@ -1,5 +1,7 @@
 # `why` judged by the next tick, and was refused for mixed columns (K35)
 
+**Found by** the review of 08e68a77, as [a suspicion](m3-meaning.md). Who found the refusal of mixed columns is not on record.
+
 **How it showed.** For `idle(d, w - 1h) :- tick(1h, w), ...`, `why` said `no candidate` of a row that a later tick would give. It could likewise say `refuted` of a row whose time is not its tick's.
 And it was refused for an output that has parcels from one rule and open values from another in one column.
 

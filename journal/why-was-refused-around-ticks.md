@@ -1,5 +1,7 @@
 # `why` was refused for some rules with ticks
 
+**Found by** a run of random programs with many ticks. The review of 08e68a77 had listed refusals of `why` as K35.
+
 **How it showed.** On random programs with many ticks, `why` was refused for 13 of 476 rows. Four of them got `tick-without-need`, though the program itself was accepted.
 
 **Cause.** A probe takes a rule apart. A tick inside a count may then be left without the negation whose wait made it lawful.

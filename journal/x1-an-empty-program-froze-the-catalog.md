@@ -1,5 +1,7 @@
 # X1: an empty program froze the catalog
 
+**Found by** the review of 08e68a77.
+
 ## How it showed
 An analyst deployed an empty program and replaced it. From then on no node took news of the catalog. Revocations got 204 and did nothing, and every health was 200.
 

@@ -1,5 +1,7 @@
 # X2: one wide row ended depots and twins
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** A program put one symbol of 8 MB in 200 columns. Every depot's owner, or both twins, ran out of heap, and again after each restart.
 
 **Cause.** A row was encoded before its size was checked. A row that was only kept was never checked, and a checkpoint had the symbol once for each column of each row.

@@ -1,5 +1,7 @@
 # X3: A stranger ended a tally node through the console
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Thousands of connections with no token asked for the console's script and read nothing. The node ran out of heap in seconds.
 
 **Cause.** Each request got its own copy of the file on a worker thread, and no budget counts a reply until it is written.

@@ -1,5 +1,7 @@
 # X4: replies had no bound in bytes
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** 300 ordinary pages at once ended a tally node. So did one page with long column names, one `why`, and 60 questions with long answers. Subscribers of a long answer, or lists of versions, froze the node for half a minute.
 
 **Cause.** A reply was made as one string, mostly on the node's first thread, and its limits counted values but not JSON. Nothing counted the replies under way.

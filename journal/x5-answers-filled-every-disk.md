@@ -1,5 +1,7 @@
 # X5: answers and the audit log filled disks
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** One analyst's programs, each within its quota, filled every tally node's disk. The catalog lost its quorum, so they could not be deleted. A refused token wrote 27 MB a second to the audit log.
 
 **Cause.** The quota for output is for each program and renews itself, and nothing looked at the free space.

@@ -1,5 +1,7 @@
 # X6: protected values were read by guessing
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** 157 questions gave every four-digit private PIN. One question of 140 tests gave every blinded parcel number under a cap of 0.
 
 **Cause.** The bound of 64 guesses was for one program. The ledgers count tokens, and which rows a rule selects is no token.

@@ -1,5 +1,7 @@
 # X7: `why` used up the critical program's cap
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** One analyst's `why` drew nearly all of the cap on `missing`, and the next alerts suspended it.
 
 **Cause.** A probe and a held row were charged to the program's cap as well as to the caller's.

@@ -1,5 +1,7 @@
 # X8: a scanner could end its depot, and a depot could halt tally nodes
 
+**Found by** the review of 08e68a77.
+
 **How it showed.** Both were known by reading. `LyingDepotTest` then halted a tally node in half of its seeds, in five ways.
 
 **Cause.** Any token of a depot could close for ever, and that was not audited. A twin checked a depot's seals and tuples with invariants, or not at all, and only after it had taken a part of them.
