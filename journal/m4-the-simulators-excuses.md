@@ -56,7 +56,7 @@ Somebody who had written none of it read the changes above, and those to `checks
 | A refusal's reason lies between the call and the node's version | It let a node refuse by a version from before the call, which the old check did not. **Mended** |
 | A reused name may wait for the only open site | **Sound.** A tally node on an old disk would ask that very site, so it must know of the removal. The call must still succeed afterwards |
 | `reasons` in `checks/wording.py` calls a row final once its needs are closed | **Sound,** and no looser. Such a row is delivered as final. Each verdict still has to be the one expected, and the sample has one more row |
-| `checks/promises` accepts a handed-over row in a question, and one whose earlier rules had no need | **Sound.** Both versions must derive it. It is demanded only within 10 s of the boundary, and the longest window that is replaced there is 8 s |
+| `checks/promises` accepts a handed-over row in a question, and one whose earlier rules had no need | **Sound.** Both versions must derive it. It is demanded only within 10 s of the boundary, and the longest window that is replaced there is 10 s |
 | `checks/promises` lets a handed-over row expire by the earlier version's time | **Sound.** That is its stamp. Delivered rows are now demanded up to the reader's `progress`, which is no earlier than before |
 
 ## What the later drills leave out

@@ -90,11 +90,24 @@ Those are fixed. [The README](../README.md#known-issues) lists the ones that are
   [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
 
-These changes to checks still need a second reader: the three that [the third reading](m4-the-simulators-excuses.md#the-third-reading) made stricter, and the stamp of `sliding_count` in the promise check. The changes to its `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.
+The last changes to checks have had [a second reader](#second-readings-of-the-last-changes-to-checks). The changes to the promise check's `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.
 The change to `CatalogBackupTest` was read by a second person: it now makes sure that the merge is interrupted, so it is stricter.
 
 Three new tests had replaced older ones of the same name, `IsolationTest`, `OldCopyIT` and `NarrowerRulesTest`. All are back, unchanged. Two known-bug tests had been eased so that they passed, and were put back as they were.
 The changes to `PrivateWireTest`, `SortedHistoryTest`, `DamagedDirectoryTest` and the simulator's check of `waiting` were read by a second person, and are as strict. The first now leaves out the digest of the log in tuples, as it did in seals.
+
+## Second readings of the last changes to checks
+
+Somebody who wrote none of these read them and their callers, and ran nothing. The first three are those that [the third reading](m4-the-simulators-excuses.md#the-third-reading) changed.
+
+| change | verdict |
+| --- | --- |
+| Fresh subscribers vouch only for a labeled answer at or below every other subscriber's `progress` | **Right, and stricter.** Any other row is still judged late when an earlier subscriber gets it. Its seal and its truth are checked whoever saw it |
+| A late starter is no longer drawn again, and the model leaves out its unused rules | **Right, and stricter.** More programs run, and a rule that no output uses cannot change an answer. If the used rules cannot be planned either, the seed fails |
+| A refusal must be right by a version of the catalog from the call on | **Right, and stricter.** A node that is behind can no longer justify a refusal by its own old version |
+| `ScriptedFleet` since 5acff63e | **As strict.** The start of one depot node became a method of its own, with the same arguments and order |
+| `LONGEST_WAIT_MS` in the promise check, 10 s | **Right, with no margin.** The longest wait of a shape with an `at` column is exactly 10 s, in `wait_with_no_value`, and not the 8 s that the third reading names. A row is handed over only if `at` plus its wait is after the boundary, so both strict comparisons still admit every such row. Nothing ties the constant to the shapes: a longer window would silently go undemanded |
+| The stamp of `sliding_count` in the promise check, 999 ms after its least need | **Looser than before, and fitted to the needless wait of `hop`.** A1 owes a row once `progress` reaches its least need, and this model demands it up to 999 ms later. The wait is still reported under B7, so no run passes because of it. Where that wait is mended, the stamp must be the least need again |
 
 ## Earlier runs of the promise check
 
