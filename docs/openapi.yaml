@@ -132,7 +132,7 @@ paths:
         - {name: stream, in: path, required: true, schema: {type: string}}
       responses:
         '200':
-          description: 'Every fact that was acknowledged.'
+          description: 'Every fact that was acknowledged before the call and has not expired.'
           content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/close:
@@ -140,7 +140,7 @@ paths:
       operationId: close
       tags: [depot]
       summary: 'Promise to take no new fact up to a time'
-      description: Takes this depot's token.
+      description: Takes this depot's token, or the admin's with `ahead`. A close for ever takes the admin's too, or the depot's founding token while its clock and the fleet's are both manual.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Close'}}}
@@ -336,7 +336,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
-          description: 'The last 64.'
+          description: 'The last 64, or all from the oldest that still runs if those are more.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Versions'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         default: {$ref: '#/components/responses/Problem'}
@@ -351,6 +351,8 @@ paths:
         - {name: number, in: path, required: true, schema: {type: integer}}
         - {name: start, in: query, description: 'As for a replacement.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: handover, in: query, description: 'As for a replacement.', schema: {type: boolean}}
+        - {name: force, in: query, description: 'As for a replacement.', schema: {type: boolean}}
+        - {name: local_work, in: query, description: 'As for a replacement.', schema: {$ref: '#/components/schemas/LocalWork'}}
       responses:
         '200':
           description: 'It has a new version.'
@@ -588,7 +590,7 @@ paths:
         '200':
           description: 'It holds.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Depot'}}}
-        '409': {$ref: '#/components/responses/Problem', description: 'The site still serves.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The site still serves, or has not been admitted.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/fleet/lateness:
     get:
