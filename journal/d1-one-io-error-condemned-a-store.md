@@ -46,4 +46,23 @@ In the last, `access` failed with EACCES while the nodes opened their stores. Al
 
 **Tests.** `PassingErrorsTest` and `MendingTest`.
 
-**Cost.** Such a site stops until its facts have been salvaged and the damaged stores moved away. If the owner's disk is empty as well, or its damaged store is unreadable where it says so, a fleet that has lost every copy of its catalog still passes for a new one. No fix for that has been tried, and `MendingTest` pins it.
+**Cost.** Such a site stops until its facts have been salvaged and the damaged stores moved away.
+
+## A site passed for a new one although a partner's store showed its log
+
+**How it showed.** Every tally node and a site's owner had empty disks, and the replica had only a damaged store. The site registered a new log, and served it empty.
+So it did if the damage covered the record of the node's standing, or if only a spare had the old log.
+
+**Found by** reading the fix above.
+
+**Cause.** The owner looked only at its own damaged stores, and took one that it could not read for one with no log.
+
+**Fix.** Each node tells a peer that has no entries whether its disk shows an earlier log. A damaged store does, unless it is certain to have had no registered one.
+The owner begins and registers no log while any node of the site says so. It waits for its replica's word, and up to 2 s for each spare's. A replica also refuses such a log itself, since an owner of an earlier build does not ask.
+Once the catalog's backup is restored, the site is mended as usual.
+
+**Tests.** `MendingTest` and `NewSiteTest`.
+
+**Cost.** A beat has one more flag, which earlier builds ignore. A new site whose spare is down serves 2 s later. A site that never had a log, and has a damaged store that cannot show that, waits until the operator moves the store away.
+
+**What it does not cover.** If both members' disks are empty, the catalog is lost, and every spare is down or empty too, nothing that runs at the site has any trace of the log. It is then like a new site, which must start. A spare that returns keeps its copy, and says that it holds another log.

@@ -58,7 +58,6 @@ class MendingTest {
   }
 
   @Test
-  @KnownBug("a site whose replica has a damaged store")
   void norDoesOneWhoseOwnerHasAnEmptyDisk() {
     ScriptedFleet real = ScriptedFleet.withRealCatalog(1, 2);
     real.world.run(10_000);
@@ -74,6 +73,49 @@ class MendingTest {
     assertThat(real.member("d000-a").node().health().toString())
         .as("a site whose replica has a damaged store")
         .contains("every copy is lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void norDoesOneWhoseDamagedStoreCannotBeReadAtAll(String node) {
+    ScriptedFleet real = ScriptedFleet.withRealCatalog(1, 2);
+    real.world.run(10_000);
+    real.scan("p", "d000", HOUR, "arrive");
+    real.member(node).disk().keepAsDamaged(_ -> true);
+    startOnEmptyDisks(real);
+
+    for (String member : site("d000")) {
+      assertThat(real.member(member).node().health().toString()).contains("every copy is lost");
+    }
+  }
+
+  @Test
+  void aSiteThatWasTakenForNoNewOneIsMendedOnceTheCatalogKnowsItsLog() {
+    ScriptedFleet real = ScriptedFleet.withRealCatalog(1, 2);
+    real.world.run(10_000);
+    real.scan("p", "d000", HOUR, "arrive");
+    real.world.run(10_000);
+    long length = real.member("d000-a").node().log().length();
+    List<String> tallies = List.of("t0", "t1");
+    var copies = tallies.stream().map(node -> real.tally(node).disk().copy()).toList();
+    real.member("d000-b").disk().keepAsDamaged(Space.FACTS::has);
+    startOnEmptyDisks(real);
+
+    tallies.forEach(node -> real.tally(node).restore(copies.get(tallies.indexOf(node))));
+    tallies.forEach(node -> real.tally(node).start());
+    real.world.run(60_000);
+
+    assertThat(real.member("d000-a").node().health()).isEqualTo(new Health.Serving());
+    assertThat(real.member("d000-a").node().log().length()).isGreaterThanOrEqualTo(length);
+  }
+
+  private static void startOnEmptyDisks(ScriptedFleet real) {
+    site("d000").forEach(node -> real.member(node).wipe());
+    List<String> tallies = List.of("t0", "t1");
+    tallies.forEach(node -> real.tally(node).wipe());
+    tallies.forEach(node -> real.tally(node).start());
+    site("d000").forEach(node -> real.member(node).start());
+    real.world.run(30_000);
   }
 
   @Test

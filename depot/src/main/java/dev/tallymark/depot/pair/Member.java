@@ -304,7 +304,7 @@ public final class Member {
   }
 
   private void reconcileWith(String peer) {
-    var opening = new Reconcile(self, peer, peers::committed, steps);
+    var opening = new Reconcile(self, peer, peers, steps);
     enter(opening);
     opening.start();
   }
@@ -371,8 +371,13 @@ public final class Member {
               serving,
               log.name(),
               log.length(),
-              committed));
+              committed,
+              hasNoEntries(to) && self.hasHadALog()));
     }
+  }
+
+  private static boolean hasNoEntries(Peers.Peer peer) {
+    return peer.pair != null && peer.length == 0;
   }
 
   private boolean adoptingFrom(String survivor) {
@@ -403,6 +408,13 @@ public final class Member {
   /** What the owner finds by reconciling, the replica can tell from its beats. */
   private boolean neitherHasTheLog() {
     Peers.Peer partner = peers.get(self.partner());
+    if (self.site().log().isEmpty()) {
+      return partner.answered
+          && hasNoEntries(partner)
+          && self.log.length() == 0
+          && !self.standing().registered()
+          && (self.hasHadALog() || peers.anyHadLog());
+    }
     return partner.answered
         && self.site().log().stream().anyMatch(log -> log != self.log.name() && log != partner.log);
   }

@@ -17,6 +17,8 @@ sealed interface Message {
    *
    * @param echo the receiver's incarnation, which shows that this was sent since it started
    * @param serving the sender owns a pair that is in step
+   * @param hadLog the sender's disk shows that the depot is not a new one. Only a node with no
+   *     entries is told so.
    */
   record Beat(
       long incarnation,
@@ -26,7 +28,8 @@ sealed interface Message {
       boolean serving,
       long log,
       long length,
-      Point committed)
+      Point committed,
+      boolean hadLog)
       implements Message {}
 
   /** Opens a session: from an owner to its replica, or from a survivor to a spare. */

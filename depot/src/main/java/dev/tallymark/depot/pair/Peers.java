@@ -32,6 +32,9 @@ final class Peers {
     long log;
     long length;
 
+    /** It last said that its disk shows the depot not to be a new one. */
+    boolean hadLog;
+
     /** It has been a node of the site since this epoch at the latest. */
     final long since;
 
@@ -83,6 +86,10 @@ final class Peers {
     return all().stream().allMatch(peer -> peer.answered);
   }
 
+  boolean anyHadLog() {
+    return all().stream().anyMatch(peer -> peer.hadLog);
+  }
+
   /** The most that any of them has known to be committed. */
   long committed() {
     return committed;
@@ -96,6 +103,7 @@ final class Peers {
     peer.serving = beat.serving();
     peer.log = beat.log();
     peer.length = beat.length();
+    peer.hadLog = beat.hadLog();
     committed = Math.max(committed, beat.committed().position());
   }
 

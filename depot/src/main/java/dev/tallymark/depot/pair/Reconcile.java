@@ -7,7 +7,6 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.seal.Invariant;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconcile extends Session {
   static final String NO_LOG = "neither member has the depot's log";
+
+  /** A new site must be able to start while a spare is down. */
+  private static final long SPARE_PATIENCE_MILLIS = 2_000;
 
   interface Listener {
     void reconciled(Reconcile session);
@@ -38,17 +40,19 @@ final class Reconcile extends Session {
   }
 
   private final Message.Invitation invitation;
-  private final LongSupplier knownCommitted;
+  private final Peers peers;
   private final Listener listener;
+  private final long began;
   private Phase phase = Phase.GREETING;
   private long term;
   private @Nullable CatchUp catchUp;
   private @Nullable RestoreCheck restoreCheck;
 
-  Reconcile(Self self, String peer, LongSupplier knownCommitted, Listener listener) {
+  Reconcile(Self self, String peer, Peers peers, Listener listener) {
     super(self, peer, Message.NO_SESSION);
-    this.knownCommitted = knownCommitted;
+    this.peers = peers;
     this.listener = listener;
+    began = self.host.clock().steadyMillis();
     invitation = self.nextInvitation();
   }
 
@@ -68,6 +72,9 @@ final class Reconcile extends Session {
   void receive(Message.State state) {
     if (phase != Phase.GREETING || !state.invitation().equals(invitation)) {
       return;
+    }
+    if (!recruits() && awaitsWordOfEarlierLog(state)) {
+      return; // the next hello brings the state again
     }
     name = state.session();
     phase = Phase.PREPARING;
@@ -100,7 +107,7 @@ final class Reconcile extends Session {
       listener.lost(NO_LOG);
       return;
     }
-    if (best.log() == Log.UNNAMED && hasHadALog()) {
+    if (!best.registered() && (self.hasHadALog() || peers.anyHadLog())) {
       // The catalog may have been lost with the stores, and would then register an empty log.
       listener.lost(NO_LOG);
       return;
@@ -111,8 +118,7 @@ final class Reconcile extends Session {
       listener.lost(OldCopyGuard.REASON);
       return;
     }
-    if ((best.registered() && best.synced() == 0)
-        || best.end().position() < knownCommitted.getAsLong()) {
+    if ((best.registered() && best.synced() == 0) || best.end().position() < peers.committed()) {
       listener.lost("neither member has all of the depot's log");
       return;
     }
@@ -145,11 +151,14 @@ final class Reconcile extends Session {
     catchUp.proceed();
   }
 
-  /** Whether a store that was set aside here shows that this depot is not a new one. */
-  private boolean hasHadALog() {
-    return self.host.disk().damagedStores().stream()
-        .flatMap(store -> store.readable(Standing.KEY).stream())
-        .anyMatch(saved -> Standing.decode(saved).registered());
+  /** Before a log is begun, each node of the site may say that there has been one. */
+  private boolean awaitsWordOfEarlierLog(Message.State state) {
+    boolean seemsNew =
+        self.site().log().isEmpty() && !self.standing().registered() && !state.claim().registered();
+    boolean waitsForSpares = self.host.clock().steadyMillis() - began < SPARE_PATIENCE_MILLIS;
+    return seemsNew
+        && peers.all().stream()
+            .anyMatch(node -> !node.answered && (waitsForSpares || node.name.equals(peer)));
   }
 
   private void checkLog(boolean restored) {

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +105,20 @@ final class Self {
 
   boolean hasJustStarted() {
     return justStarted;
+  }
+
+  /**
+   * Whether its disk shows that this depot is not a new one. A store that was set aside does,
+   * unless it is certain to have had no registered log.
+   */
+  boolean hasHadALog() {
+    return standing.registered()
+        || host.disk().damagedStores().stream().anyMatch(Self::mayHaveHadALog);
+  }
+
+  private static boolean mayHaveHadALog(DamagedStore store) {
+    List<byte[]> saved = store.latest(Standing.KEY);
+    return saved.isEmpty() || saved.stream().map(Standing::decode).anyMatch(Standing::registered);
   }
 
   /** Gives a name to a new log. */

@@ -21,6 +21,7 @@ final class Wire {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
         out.flag(m.fenced()).flag(m.serving());
         m.committed().write(out.fixed(m.log()).natural(m.length()));
+        out.flag(m.hadLog());
       }
       case Message.Hello m -> {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
@@ -83,7 +84,8 @@ final class Wire {
               in.flag(),
               in.fixed(),
               in.natural(),
-              Point.read(in));
+              Point.read(in),
+              in.hasMore() && in.flag());
       case 1 -> new Message.Hello(invitation(in), Pair.read(in), point(in));
       case 2 ->
           new Message.State(
