@@ -3,7 +3,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 import model
-from history import UNKNOWN, time_or
+from history import LONGEST_WAIT_MS, UNKNOWN, time_or
 from judge import Judge
 
 FAR_AHEAD_MS = 600_000
@@ -32,6 +32,8 @@ class ReplyJudge(Judge):
                 if not self.expect(earliest is not None and earliest > time_or(call["start"], -inf), "V2 V4", "a change got 409 with no later time that would do", *where):
                     continue
                 furthest = max([time for moment, time in sent if moment <= call["t"]] + [call["t"]] * self.history.wall, default=0)
+                # A row that waits only for a depot that has left comes at once, with a need that lies a whole wait ahead.
+                furthest += LONGEST_WAIT_MS * any(close["through"] == model.FOR_EVER and close["sent"] <= call["t"] for close in self.of["close"])
                 if not self.of["produced"] and not self.of["ingested"]:  # those facts and closes are noted only afterwards
                     self.expect(earliest <= furthest + 1000, "V2", "a change got 409 for a time that nothing has reached", *where, furthest)
                 if call["start"] is None:
