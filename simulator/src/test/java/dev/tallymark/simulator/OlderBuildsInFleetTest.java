@@ -4,10 +4,13 @@ import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,36 @@ class OlderBuildsInFleetTest {
 
     fleet.catalog.setOlderNodes(List.of());
     assertThat(admin.replace(program, shorter, 30 * HOUR)).isEqualTo(done(30 * HOUR, "missing"));
+  }
+
+  /** Older nodes speak of the catalog only to the founders, unless a node has news for them. */
+  @Test
+  void norFromANodeThatHasNotHeardWhichBuildItRuns() {
+    fleet.scan("A", "d000", HOUR, "arrive");
+    fleet.world.run(30_000);
+    var twin = new LaneShard(program.priority(), 0);
+    var replies = new ArrayList<Note>();
+    fleet.world.network().tap(
+        message -> {
+          var in = new In(message.body());
+          if (message.topic() == Topic.COPY && message.from().equals("t0") && LaneShard.read(in).equals(twin)) {
+            replies.add(Note.read(in));
+          }
+        });
+
+    Out ask = twin.write(new Out()).octet(0).fixed(1);
+    Out pull = twin.write(new Out()).octet(2).fixed(2).bytes(new byte[0]);
+    for (Out ofVersion2 : List.of(ask, pull)) {
+      fleet.world.network().replay(new Envelope("t1", "t0", Topic.COPY, ofVersion2.toBytes()));
+    }
+    fleet.settle();
+    assertThat(replies).as("the replies to an older build").isEmpty();
+
+    for (Out ofThisBuild : List.of(ask.flag(true), pull.flag(true))) {
+      fleet.world.network().replay(new Envelope("t1", "t0", Topic.COPY, ofThisBuild.toBytes()));
+    }
+    fleet.settle();
+    assertThat(replies).hasSize(2);
   }
 
   @Test
