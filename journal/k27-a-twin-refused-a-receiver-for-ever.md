@@ -15,4 +15,14 @@ Answers went on, but those two nodes never became whole, and the outbox was neve
 
 **Attempts to break it.** We made each sender refuse a different twin of one shard. That [lost the shard's state](two-twins-erased-their-states-to-copy-each-other.md), and is mended.
 Then each sender refused a different shard, which takes four old disks at once. Answers went on, but those four nodes never became whole.
-That is open (`OldReceiversTest.sendersThatEachRefuseADifferentShardAreMended`). We wrote no fix: one outbox cannot be copied alone, since it belongs to its twin's state.
+One outbox cannot be copied alone, since it belongs to its twin's state, so that case needed a fix at the receiver.
+
+## Senders that each refuse a different shard
+
+**Fix.** Whatever a sender has trimmed follows from the depots' logs as they are later. A twin that has been refused for 75 s asks every depot where its log ends. It then checks, at each stage of each program that other shards feed, that it has had all that follows from those logs, from whichever senders serve it (`TrimmedPartsProof`).
+Those are the checks with which a question learns that it is complete. Only then does it pass over the trimmed part, and the sender that refused it serves it again.
+
+**Tests.** `OldReceiversTest.sendersThatEachRefuseADifferentShardAreMended` is no longer a known bug. `noReceiverPassesOverWhatTheOtherSenderHasYetToGiveIt` shows that nothing is passed over without that proof, and has a mutant.
+The mutant of the first fix now switches this one off too, since either mends that case.
+
+**Cost.** The proof needs a reply from every depot that is not written off, so such nodes become whole only once all are on. It takes a few seconds for each 32 programs.

@@ -4,8 +4,11 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -59,10 +62,62 @@ class OldReceiversTest {
   }
 
   @Test
-  @KnownBug("the nodes that are whole")
   void sendersThatEachRefuseADifferentShardAreMended() {
     var fleet = new ScriptedFleet(8, 8, 4);
     Deployment losses = deployAndExpire(fleet);
+    putBackTwoShards(fleet);
+    fleet.world.run(100_000);
+
+    closeAll(fleet, START + 220 * HOUR);
+    fleet.settle();
+    assertThat(fleet.progressOf("t0", losses))
+        .as("the progress")
+        .isGreaterThanOrEqualTo(START + 220 * HOUR);
+    assertThat(fleet.answers("t0", losses)).hasSize(1 + 8 * 8);
+    assertAllAreWhole(fleet);
+  }
+
+  /** Until the sender that was away is heard, they have had those tuples from nobody. */
+  @Test
+  void noReceiverPassesOverWhatTheOtherSenderHasYetToGiveIt() {
+    putBackAndCutOff("t0", "t1", "t3");
+    putBackAndCutOff("t2", "t3", "t1");
+  }
+
+  private static void putBackAndCutOff(String first, String second, String away) {
+    var fleet = new ScriptedFleet(2, 4, 2);
+    Deployment losses = deployAndExpire(fleet);
+    FakeDisk.Copy oldFirst = fleet.tally(first).disk().copy();
+    FakeDisk.Copy oldSecond = fleet.tally(second).disk().copy();
+    fleet.tally(away).crash();
+    fleet.scans(LongStream.range(0, 64).mapToObj(i -> "p" + i).toList(), "d000", START, "arrive");
+    fleet.close(START + 24 * HOUR + 100, "d000", "d001");
+    fleet.world.run(12_000);
+    putBack(fleet, first, oldFirst);
+    putBack(fleet, second, oldSecond);
+    var _ =
+        fleet
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.topic() == Topic.FLOW
+                        && message.from().equals(away)
+                        && List.of(first, second).contains(message.to())
+                        && Route.read(new In(message.body())).to() != Route.ANSWERS);
+    fleet.tally(away).start();
+    fleet.world.run(150_000);
+    fleet.close(START + 40 * HOUR, "d000", "d001");
+    fleet.world.run(5_000);
+    fleet.world.network().heal();
+    fleet.world.run(150_000);
+
+    assertThat(fleet.answers(first, losses))
+        .containsExactly(List.of("d000", 0L, 1L), List.of("d000", START, 64L));
+    assertAllAreWhole(fleet);
+  }
+
+  private static void putBackTwoShards(ScriptedFleet fleet) {
     fleet.world.network().cut(List.of("t6", "t7"), List.of("t0"));
     fleet.world.network().cut(List.of("t4", "t5"), List.of("t1"));
     for (int day = 0; day < 8; day++) {
@@ -80,14 +135,6 @@ class OldReceiversTest {
     for (int i = 0; i < old.size(); i++) {
       putBack(fleet, receivers.get(i), old.get(i));
     }
-    fleet.world.run(100_000);
-
-    closeAll(fleet, START + 220 * HOUR);
-    fleet.settle();
-    assertThat(fleet.progressOf("t0", losses))
-        .as("the progress")
-        .isGreaterThanOrEqualTo(START + 220 * HOUR);
-    assertAllAreWhole(fleet);
   }
 
   private static Deployment deployAndExpire(ScriptedFleet fleet) {

@@ -44,13 +44,18 @@ class OlderBuildsInFleetTest {
     fleet.world.run(30_000);
     var twin = new LaneShard(program.priority(), 0);
     var replies = new ArrayList<Note>();
-    fleet.world.network().tap(
-        message -> {
-          var in = new In(message.body());
-          if (message.topic() == Topic.COPY && message.from().equals("t0") && LaneShard.read(in).equals(twin)) {
-            replies.add(Note.read(in));
-          }
-        });
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              var in = new In(message.body());
+              if (message.topic() == Topic.COPY
+                  && message.from().equals("t0")
+                  && LaneShard.read(in).equals(twin)) {
+                replies.add(Note.read(in));
+              }
+            });
 
     Out ask = twin.write(new Out()).octet(0).fixed(1);
     Out pull = twin.write(new Out()).octet(2).fixed(2).bytes(new byte[0]);

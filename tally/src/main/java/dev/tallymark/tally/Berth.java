@@ -60,6 +60,7 @@ final class Berth {
   private final Consumer<Change> propose;
   private final Consumer<Deployment> resume;
   private final Consumer<List<String>> maySettle;
+  private final Consumer<Lacks.Lasting> proveNeedless;
   private final TwinStore store;
   private final Search search;
   private final Patience patience;
@@ -97,7 +98,8 @@ final class Berth {
       BiFunction<Fleet, TwinStore, Twin> start,
       Consumer<Change> propose,
       Consumer<Deployment> resume,
-      Consumer<List<String>> maySettle) {
+      Consumer<List<String>> maySettle,
+      Consumer<Lacks.Lasting> proveNeedless) {
     this.host = host;
     this.shard = shard;
     this.fleet = fleet;
@@ -105,6 +107,7 @@ final class Berth {
     this.propose = propose;
     this.resume = resume;
     this.maySettle = maySettle;
+    this.proveNeedless = proveNeedless;
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
     patience = new Patience(host.clock());
@@ -249,6 +252,7 @@ final class Berth {
     if (hasty || lacks.any()) {
       search.ask(fleet.tallies());
     }
+    lacks.lasting(host.clock().steadyMillis()).ifPresent(proveNeedless);
     Losses.cures(fleet, lacks.lost()).forEach(propose);
     repair.look(
         running.isSettled() ? running.suspendedAlone() : List.of(),

@@ -12,6 +12,7 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.disclose.DisclosureLimits;
+import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import java.util.HashSet;
 import java.util.Optional;
@@ -61,7 +62,10 @@ final class ShardThread {
   private long followDue = Long.MIN_VALUE;
   private long followMillis = FOLLOW_MILLIS;
 
-  /** {@code propose}, {@code resume} and {@code handover} are called on the node's thread. */
+  /**
+   * {@code propose}, {@code resume}, {@code handover} and {@code proveNeedless} are called on the
+   * node's thread.
+   */
   ShardThread(
       Host node,
       LaneShard shard,
@@ -71,6 +75,7 @@ final class ShardThread {
       Consumer<Change> propose,
       Consumer<Deployment> resume,
       ShardHandover handover,
+      Consumer<Lacks.Lasting> proveNeedless,
       Supplier<DisclosureLimits> disclosureLimits) {
     host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     this.shard = shard;
@@ -94,7 +99,8 @@ final class ShardThread {
                         disclosureLimits),
                 change -> node.clock().after(0, () -> propose.accept(change)),
                 program -> node.clock().after(0, () -> resume.accept(program)),
-                twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)));
+                twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)),
+                refusal -> node.clock().after(0, () -> proveNeedless.accept(refusal)));
   }
 
   /** Starts the twin, or stops it, as the catalog places the shard. */

@@ -35,6 +35,7 @@ import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.DrainCheck;
+import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
@@ -42,6 +43,7 @@ import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,6 +74,7 @@ public final class TallyNode implements Tally {
   private final long heapBytes;
   private final long diskQuotaBytes;
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
+  private final Map<LaneShard, TrimmedPartsProof> proofs = new HashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
   private final Disclosures disclosures;
@@ -139,6 +142,7 @@ public final class TallyNode implements Tally {
                 propose,
                 this::resume,
                 handover,
+                refusal -> proveNeedless(place, refusal),
                 answers::disclosureLimits));
       }
     }
@@ -518,6 +522,21 @@ public final class TallyNode implements Tally {
       disclosures.receive(from, replies);
     } else {
       threadOf(replies.asker()).hand(twin -> twin.receive(from, replies));
+    }
+  }
+
+  /** Lets a twin that is refused go on, once it has had all that it lacks from other senders. */
+  private void proveNeedless(LaneShard place, Lacks.Lasting refusal) {
+    TrimmedPartsProof proof = proofs.get(place);
+    if (proof == null || !proof.isAbout(refusal.parts())) {
+      Optional.ofNullable(proof).ifPresent(TrimmedPartsProof::stop);
+      proof = new TrimmedPartsProof(host, place, questions, refusal.parts());
+      proofs.put(place, proof);
+    }
+    // The poll must ask every depot that the senders had heard of.
+    if (catalog.current().version() >= refusal.parts().version()
+        && proof.step(refusal, catalog.current())) {
+      threadOf(place).hand(twin -> twin.lacks().passOver(refusal.parts()));
     }
   }
 

@@ -140,6 +140,25 @@ public final class Inbox {
     reopen(List.copyOf(refusals.keySet()));
   }
 
+  /** Those for which it is refused just now. */
+  public TrimmedParts trimmedParts() {
+    return new TrimmedParts(refusals, round);
+  }
+
+  /** Whether one of those senders still refuses it, with no write-off since. */
+  public boolean stillLacks(TrimmedParts parts) {
+    return round.equals(parts.round)
+        && parts.floors.keySet().stream().anyMatch(refusals::containsKey);
+  }
+
+  /** The receiver has had all that was in them from the senders' twins. */
+  public void passOver(TrimmedParts parts) {
+    List<TwinName> refusing = parts.floors.keySet().stream().filter(refusals::containsKey).toList();
+    refusing.forEach(
+        twin -> trails.of(twin.shard()).add(requireNonNull(parts.floors.get(twin)).place()));
+    reopen(refusing);
+  }
+
   /**
    * Goes on from the floor of the outboxes whose start cannot be had from anywhere.
    *

@@ -41,6 +41,11 @@ public final class Questions {
     void check(LaneShard shard, DrainCheck check, Consumer<List<Place>> reply);
   }
 
+  /** Hears that a twin on some node has met a check, and where its outboxes then ended. */
+  public interface CheckListener {
+    void met(String node, long program, int stage, int shard, List<Place> ends);
+  }
+
   /**
    * A compiled question.
    *
@@ -76,6 +81,9 @@ public final class Questions {
 
   /** The drains of runs that are not questions, by their ids. */
   private final Map<Long, Drain> runDrains = new HashMap<>();
+
+  /** By the attempt that their checks name. */
+  private final Map<Long, CheckListener> checkListeners = new HashMap<>();
 
   /** For each other node with questions in the catalog, when it last showed that it lives. */
   private final Map<String, Long> lastHeard = new HashMap<>();
@@ -166,6 +174,22 @@ public final class Questions {
       drain.stop();
       runDrains.remove(id, drain);
     };
+  }
+
+  /** The task that it returns ends that. */
+  public Runnable listenForChecks(long attempt, CheckListener listener) {
+    checkListeners.put(attempt, listener);
+    return () -> checkListeners.remove(attempt);
+  }
+
+  /** Asks one twin, which replies only if it has met the check. */
+  public void check(String node, LaneShard twin, long attempt, DrainCheck check) {
+    send(node, checkMessage(twin, attempt, check));
+  }
+
+  private static Out checkMessage(LaneShard twin, long attempt, DrainCheck check) {
+    return twin.lane()
+        .write(check.write(message(Kind.CHECK).natural(attempt).natural(twin.shard())));
   }
 
   /** Calls back once it has left the catalog, or the catalog has failed to reply. */
@@ -282,7 +306,9 @@ public final class Questions {
         int stage = in.index();
         int shard = in.index();
         List<Place> ends = in.list(Place::read);
-        if (question != null && !ends.isEmpty()) {
+        if (checkListeners.get(attempt) instanceof CheckListener listener) {
+          listener.met(from, program, stage, shard, ends);
+        } else if (question != null && !ends.isEmpty()) {
           question.drain().ifPresent(drain -> drain.met(attempt, stage, shard, ends));
         } else if (runDrains.get(program) instanceof Drain drain && !ends.isEmpty()) {
           drain.met(attempt, stage, shard, ends);
@@ -315,7 +341,7 @@ public final class Questions {
 
     @Override
     public void check(long attempt, int shard, DrainCheck check) {
-      Out message = lane.write(check.write(message(Kind.CHECK).natural(attempt).natural(shard)));
+      Out message = checkMessage(new LaneShard(lane, shard), attempt, check);
       catalog.current().shards().get(shard).forEach(node -> send(node, message));
     }
 

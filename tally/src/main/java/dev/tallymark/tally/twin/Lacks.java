@@ -5,9 +5,14 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.exchange.Inbox;
+import dev.tallymark.tally.exchange.TrimmedParts;
 import dev.tallymark.tally.exchange.Verdict;
 import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a twin needs and its senders no longer have: a part of a depot's log, or of another shard's
@@ -17,11 +22,23 @@ public final class Lacks {
   /** Starts the reason of each suspension that a fresh evaluation would cure. */
   private static final String LOST = "its state is lost: ";
 
+  /** By then a copy has mostly ended a refusal, at the receiver or at the sender. */
+  private static final long LASTING_MILLIS = 75_000;
+
+  /**
+   * A refusal by other shards that no copy has ended.
+   *
+   * @param lastStages by id, of the programs that run here and may have had tuples in those parts
+   */
+  public record Lasting(TrimmedParts parts, SortedMap<Long, Integer> lastStages) {}
+
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
   private final Function<Deployment, Planned> plans;
   private final Runnable changed;
+  private @Nullable TrimmedParts trimmed;
+  private long trimmedSince;
 
   Lacks(
       Frontier frontier,
@@ -57,6 +74,35 @@ public final class Lacks {
     return inbox.isHelpedBy(others.trails())
         || frontier.refusals().byDepot().entrySet().stream()
             .anyMatch(refusal -> isAhead(others, refusal.getKey(), refusal.getValue()));
+  }
+
+  /** To be called now and then. It has the same parts for as long as the refusal lasts. */
+  public Optional<Lasting> lasting(long now) {
+    if (trimmed == null || !inbox.stillLacks(trimmed)) {
+      trimmed = inbox.isRefused() ? inbox.trimmedParts() : null;
+      trimmedSince = now;
+    }
+    if (trimmed == null
+        || now - trimmedSince < LASTING_MILLIS
+        || trimmed.version() > evaluations.version()) {
+      return Optional.empty();
+    }
+    var lastStages = new TreeMap<Long, Integer>();
+    for (Evaluation one : evaluations.all()) {
+      long id = one.program().id();
+      if (id <= trimmed.version() && isFedByShards(id)) {
+        lastStages.put(id, one.planned().plan().stages().size() - 1);
+      }
+    }
+    return Optional.of(new Lasting(trimmed, lastStages));
+  }
+
+  /** All the programs have had from other twins whatever was in those parts. */
+  public void passOver(TrimmedParts parts) {
+    // A twin that has started again since may have gone back to before it had that.
+    if (parts.equals(trimmed) && inbox.stillLacks(parts)) {
+      inbox.passOver(parts);
+    }
   }
 
   /** No node has offered a copy that would help. */
