@@ -10,15 +10,17 @@
 
 - If no subscriber has passed the time when it is done, the plans are used, behind a second, short fence.
 - Otherwise, under a wall clock, the fleet chooses the time of day plus twice what the planning took, and plans for that with no fence.
-- Otherwise, or if that time is passed too, it plans behind a fence as before.
+- Under a manual clock it plans once more for the earliest time, again with a fence of 5 s.
+- Once two times have been passed, it plans with no fence for a time that is ahead by twice what the subscribers advanced during a planning. It takes the lesser of the last two advances, so one leap of the closes sets no pace, and it keeps to the usual limit of ten minutes past both `progress` and the time of day.
 
-**Why the last case stays.** Under a manual clock the next close can be any time at all. So any time that is chosen without a fence can be passed before its plans exist, and the table could be put off for ever. A caller who knows better can give a `from`.
+At first those last cases were planned behind a fence that stood to the end, which was a known bug.
 
-**The tests.** `SlowPlanningTest` has one for each case, with two mutants.
+**What cannot be had.** Under a manual clock the next close can be any time at all. So any time that is chosen without a fence can be passed before its plans exist. After eight tries the call gets 409 and changes nothing, where it used to stop all readers. A caller who knows better can give a `from`.
 
-**What it cost.** Such a table is planned twice, or at worst three times, and under a wall clock it begins later than the earliest time that would have done.
+**The tests.** `SlowPlanningTest` has one for each case, with three mutants.
+
+**What it cost.** Such a table is planned two or three times, and at worst eight, and it can begin later than the earliest time that would have done.
 
 ## Attempts to break it
 
 While the fence was lifted, we let one node alone pass the time, added a reader, and replaced one. Each time the table was planned again, and was right (`SlowPlanningTest`). By reading, the second fence asks the questions and the depots again, so W5 holds too.
-The last case is now marked as a known bug there.

@@ -41,6 +41,8 @@ Arrangements wait for it only when they cannot spill, or when the store is about
 **What remains.** With no room at all the wait is still there. A program that has no room must either leave its next input in the depots' logs or lose its state, and the second stops the same answers and needs an operator.
 Rules that keep nothing could in principle go on. That needs a place in each log for each rule, where a depot has one for a program, and was not built. As a program of their own, such rules do go on. `CrowdedPaceTest` has this as a known bug.
 We also tried not waiting for a silent depot at all. The answer that needs no close still did not come, so that was taken out again.
+We looked at it once more, by reading alone, and wrote no code. A depot's terms (`Pace`) and its seals (`Coverage`) name whole programs. To send one rule's tuples past the program's place, unsealed and again later, the depot would have to evaluate that program at two places in its log.
+Even that would serve only rules that keep nothing. A join that needs no close must keep its rows, and with no room it cannot. So a part of this wait has no fix.
 
 **Attempts to break it.** That fix brought a new bug: a restart during the wait got the program suspended (P8). It had been saved beyond its quota, and was weighed before the twin saw that a depot was behind.
 A restored program now counts as waiting for a minute, and for as long as its lane is beyond the quota (`CrowdedPaceTest`, and two mutants). The cost is that any program may overrun the quota by that quarter after a restart.

@@ -38,4 +38,14 @@ The test that enshrined the 503 was rightly replaced, and its successor still de
 Those three fixes were then attacked in turn. `HolidayFaultsTest` sends a site on holiday again and again, among facts, closes, power cuts, old disks of either member and losses of the catalog. In 150 seeds nothing later reached a subscriber while the catalog had the promise, and the feeds always went on afterwards. It has no spare, and no wrong clock.
 By reading, the note survives expiry, a second holiday, a departure during one, and a member with an empty disk.
 
-The bound on a stalled program was held against the answers of a fleet that did not stall, for six more programs: chains of waits, a count, a named depot, a multiple and a constant. It was never too low (`StalledProgramBoundTest`). The two cases with no bound are marked as known bugs there.
+The bound on a stalled program was held against the answers of a fleet that did not stall, for six more programs: chains of waits, a count, a named depot, a multiple and a constant. It was never too low (`StalledProgramBoundTest`).
+
+## Programs whose rules give no bound
+
+**Fix.** A program that is stalled only because its answers cannot be disclosed has derived them all again. So its twins can tell the bound: the first check after a restart lets a twin reply although it holds answers back, with the latest stamp among them. The bound is that stamp, or the progress that the depots' closes allow if that is later. It serves beside a site that is written off too.
+
+**Tests.** Two known bugs of `StalledProgramBoundTest` pass unchanged. `norBelowOneThatWaitsToBeDisclosed` has the instant before the held answer and its own, with a mutant.
+
+**Cost.** A check and its reply each have one more field at the end, which older builds ignore.
+
+**What remains.** A suspended program derives nothing, and neither does one with so many held answers that they are packed or that it must pause. The restarted node may have lost its disk, so nothing but evaluating the program can tell what it had delivered. To guess would let a replacement begin below a delivered answer. `aSuspendedOneWhoseWaitTheRulesDoNotBoundIsReplaced` pins that as a known bug.

@@ -151,9 +151,8 @@ class KeptCheckpointFaultsTest {
   }
 
   /** A twin that has gone back hears no more from the site. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 20, 2_000})
-  void aSiteIsDestroyedJustAsOneGoesBack(int millisLater) {
+  @Test
+  void aSiteIsDestroyedJustAsOneGoesBack() {
     fleet.world.run(60_000);
     Set<String> erased = new HashSet<>();
     for (String node : TWINS) {
@@ -177,15 +176,23 @@ class KeptCheckpointFaultsTest {
     blamedAtT1.clear();
     fleet.world.runUntil(() -> !erased.isEmpty(), 400_000);
     assertThat(erased).isNotEmpty();
-    fleet.world.run(millisLater);
+    fleet.world.run(2_000);
     site("d001").forEach(node -> fleet.member(node).crash());
 
     assertNoFalseAlertAfterTheWriteOff();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"t0", "t1"})
-  void aSiteIsDestroyedAndThenOneTwinLosesItsDisk(String node) {
+  @Test
+  void aSiteIsDestroyedAndThenOneTwinLosesItsDisk() {
+    destroyTheSiteAndThenWipe("t1");
+  }
+
+  @Test
+  void orTheOtherDoes() {
+    destroyTheSiteAndThenWipe("t0");
+  }
+
+  private void destroyTheSiteAndThenWipe(String node) {
     fleet.world.run(60_000);
     site("d001").forEach(member -> fleet.member(member).crash());
     endFault();

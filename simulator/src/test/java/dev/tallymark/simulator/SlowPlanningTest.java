@@ -10,6 +10,7 @@ import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A program that takes long to plan holds back no other program's answers. */
@@ -133,7 +134,6 @@ class SlowPlanningTest {
   }
 
   @Test
-  @KnownBug("the answers of another reader")
   void andTheOtherReadersDoNotWaitForThatEither() {
     Deployment program = deployTwoReaders();
     Runnable free = fleet.busyThreads.occupy(purpose -> purpose.equals("fenced-0-1"));
@@ -149,6 +149,36 @@ class SlowPlanningTest {
     fleet.world.run(30_000);
 
     assertThat(fleet.answers("t0", program)).as("the answers of another reader").hasSize(2);
+  }
+
+  /** The depot closes one more minute every second, and each planning takes twenty seconds. */
+  @Test
+  void aTableWhoseTimeWasPassedTwiceIsPlannedAheadOfTheSubscribers() {
+    Deployment program = deployTwoReaders();
+    fleet.world.setWallMillis(1_000 * ScriptedFleet.HOUR);
+    Predicate<String> slow = purpose -> purpose.equals("fenced-0-1");
+    Runnable free = fleet.busyThreads.occupy(slow);
+    List<ReplaceOutcome> outcome = beginTable(false);
+    long closed = ScriptedFleet.HOUR;
+    for (int planning = 0; planning < 4 && outcome.isEmpty(); planning++) {
+      for (int second = 0; second < 20; second++) {
+        closed += 60_000;
+        fleet.close(closed, "d000");
+        fleet.world.run(1_000);
+      }
+      assertThat(ann.progressAt("t0", program)).isEqualTo(closed);
+      free.run();
+      fleet.world.run(20);
+      free = fleet.busyThreads.occupy(slow);
+      fleet.world.run(3_000);
+    }
+
+    long passed = closed;
+    assertThat(outcome)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.Done.class,
+            done -> assertThat(done.at()).isBetween(passed, passed + 20 * 60_000));
   }
 
   /** The time was chosen behind the first fence, and only the other node has passed it since. */

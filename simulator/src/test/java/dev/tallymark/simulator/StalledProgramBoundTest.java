@@ -12,6 +12,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StalledProgramBoundTest {
   private static final String OUTPUT = ".decl out(parcel: symbol) .output out ";
+  private static final String UNBOUNDED =
+      "out(p) :- scan{parcel: p, depot: d, at: t, status: s}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + strlen(s) * 1h }.";
 
   /** Another fleet, in which nothing stalls, shows how far a subscriber can have come. */
   @ParameterizedTest
@@ -58,7 +61,34 @@ class StalledProgramBoundTest {
   }
 
   @Test
-  @KnownBug("the stalled program is replaced")
+  void norBelowOneThatWaitsToBeDisclosed() {
+    String source = OUTPUT + UNBOUNDED;
+    long stamp = 5 * HOUR + "arrive".length() * HOUR;
+
+    assertThat(replaceStalled(source, stamp - 1)).isEqualTo(new ReplaceOutcome.Unsure());
+    assertThat(replaceStalled(source, stamp)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("the suspended program is replaced")
+  void aSuspendedOneWhoseWaitTheRulesDoNotBoundIsReplaced() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment program = fleet.deploy("p", OUTPUT + UNBOUNDED);
+    scanAndLeave(fleet);
+    for (String node : List.of("t0", "t1")) {
+      fleet.tally(node).watchWith(new VerdictTest.Blaming(Set.of(program.mark())));
+      fleet.tally(node).crash();
+      fleet.tally(node).start();
+    }
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
+
+    assertThat(new Reviser(fleet, "t0").replace(program, hits("depart"), 1_000 * HOUR))
+        .as("the suspended program is replaced")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
   void oneWhoseWaitTheRulesDoNotBoundIsReplaced() {
     String rules =
         "out(p) :- scan{parcel: p, depot: d, at: t, status: s}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + strlen(s) * 1h }.";
@@ -69,7 +99,6 @@ class StalledProgramBoundTest {
   }
 
   @Test
-  @KnownBug("the stalled program is replaced")
   void oneBesideASiteThatIsWrittenOffIsReplaced() {
     var fleet = ScriptedFleet.blinded(2, 2, 1);
     Deployment program = fleet.deploy("p", hits("arrive"));

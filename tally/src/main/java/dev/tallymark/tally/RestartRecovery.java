@@ -79,6 +79,9 @@ final class RestartRecovery {
   /** The origins of the programs that have given all that follows from those logs. */
   private final Set<Long> regained = new HashSet<>();
 
+  /** By origin, for programs that have derived all that again, a bound on what they still owe. */
+  private final Map<Long, Long> derivedAgainThrough = new HashMap<>();
+
   /**
    * By a program's id, the last time that it can wait for on those logs. For ever until that is
    * known.
@@ -88,6 +91,11 @@ final class RestartRecovery {
   // By the ids of their runs.
   private final Set<Long> drained = new HashSet<>();
   private final Map<Long, Runnable> draining = new TreeMap<>();
+
+  /**
+   * Of runs that have given all but the answers which twins held back, the latest stamp of those.
+   */
+  private final Map<Long, Long> heldThrough = new HashMap<>();
 
   RestartRecovery(
       Clock clock,
@@ -117,8 +125,10 @@ final class RestartRecovery {
     ends = new TreeMap<>();
     logs = null;
     regained.clear();
+    derivedAgainThrough.clear();
     lastWaits = new HashMap<>();
     drained.clear();
+    heldThrough.clear();
     draining.values().forEach(Runnable::run);
     draining.clear();
     askDepots(ends);
@@ -194,6 +204,9 @@ final class RestartRecovery {
             ? latestBesideEnds(program, known.closes(), newest)
             : newest;
     if (latest == Time.FOR_EVER) {
+      latest = latestDerivedAgain(program, known.closes());
+    }
+    if (latest == Time.FOR_EVER) {
       return OptionalLong.empty();
     }
     // A suspended program comes no further, so all of that counts.
@@ -227,6 +240,25 @@ final class RestartRecovery {
       replacements.get().findLastWait(program, newest, last -> found.put(program.id(), last));
     }
     return found.getOrDefault(program.id(), Time.FOR_EVER);
+  }
+
+  /**
+   * The same for a program whose twins have derived all its answers again, though some cannot be
+   * disclosed. The others are in its log here.
+   */
+  private long latestDerivedAgain(Deployment program, Cut closes) {
+    long held = Time.NEVER;
+    for (Deployment run : program.versionRuns()) {
+      if (!drained.contains(run.id())) {
+        held = Math.max(held, heldThrough.getOrDefault(run.id(), Time.FOR_EVER));
+      }
+    }
+    if (held != Time.FOR_EVER
+        && !answers.holdsBack(program)
+        && answers.suspended(program).isEmpty()) {
+      derivedAgainThrough.putIfAbsent(program.origin(), Math.max(held, target(program, closes)));
+    }
+    return derivedAgainThrough.getOrDefault(program.origin(), Time.FOR_EVER);
   }
 
   /** Nothing says what a site had that is written off, or that left under an earlier build. */
@@ -289,8 +321,9 @@ final class RestartRecovery {
                 run,
                 plans.apply(run).plan().stages().size(),
                 known,
-                () -> {
-                  drained.add(id);
+                !heldThrough.containsKey(id),
+                held -> {
+                  held.ifPresentOrElse(stamp -> heldThrough.put(id, stamp), () -> drained.add(id));
                   draining.remove(id);
                 });
     if (!drained.contains(id)) {

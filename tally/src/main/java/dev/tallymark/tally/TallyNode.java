@@ -29,7 +29,6 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
-import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
@@ -485,12 +484,13 @@ public final class TallyNode implements Tally {
                     .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
   }
 
-  private void checkTwin(LaneShard shard, DrainCheck check, Consumer<List<Place>> reply) {
+  private void checkTwin(
+      LaneShard shard, DrainCheck check, boolean mayHold, Consumer<DrainCheck.Met> reply) {
     threadOf(shard)
         .hand(
             twin ->
-                twin.check(check)
-                    .ifPresent(ends -> host.clock().after(0, () -> reply.accept(ends))));
+                twin.check(check, mayHold)
+                    .ifPresent(met -> host.clock().after(0, () -> reply.accept(met))));
   }
 
   private ShardThread threadOf(LaneShard place) {

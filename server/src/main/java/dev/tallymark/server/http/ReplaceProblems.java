@@ -44,7 +44,7 @@ final class ReplaceProblems {
         exchange.requireValidToken();
         throw new Problem(
             409,
-            "Other changes to these programs kept coming between, or the catalog has no room."
+            "Other changes to these programs kept coming between, or their answers kept passing the time that the fleet had chosen, or the catalog has no room."
                 + UNCHANGED
                 + " "
                 + ProgramQuota.RULES);

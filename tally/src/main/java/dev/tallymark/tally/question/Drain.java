@@ -5,6 +5,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.twin.DrainCheck;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -51,6 +52,7 @@ final class Drain {
 
   private SortedMap<Integer, List<Place>> replies = new TreeMap<>();
   private @Nullable DepotLogs logs;
+  private OptionalLong heldThrough = OptionalLong.empty();
   private long attempt;
   private long stageStartedAt;
   private int stage;
@@ -85,13 +87,21 @@ final class Drain {
         });
   }
 
+  /** If twins were allowed to hold answers back, and did, the latest stamp of those. */
+  OptionalLong heldThrough() {
+    return heldThrough;
+  }
+
   void stop() {
     stopped = true;
   }
 
-  void met(long inAttempt, int ofStage, int shard, List<Place> ends) {
+  void met(long inAttempt, int ofStage, int shard, DrainCheck.Met met) {
     if (logs != null && inAttempt == attempt && ofStage == stage && shard < shards) {
-      replies.putIfAbsent(shard, ends);
+      replies.putIfAbsent(shard, met.ends());
+      met.heldThrough()
+          .ifPresent(
+              stamp -> heldThrough = OptionalLong.of(Math.max(stamp, heldThrough.orElse(stamp))));
       if (replies.size() == shards) {
         enter(stage + 1);
       }

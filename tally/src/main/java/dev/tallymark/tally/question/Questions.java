@@ -38,7 +38,7 @@ import java.util.function.Consumer;
 public final class Questions {
   /** Asks a twin on this node, which replies only if the check is met. */
   public interface Twins {
-    void check(LaneShard shard, DrainCheck check, Consumer<List<Place>> reply);
+    void check(LaneShard shard, DrainCheck check, boolean mayHold, Consumer<DrainCheck.Met> reply);
   }
 
   /** Hears that a twin on some node has met a check, and where its outboxes then ended. */
@@ -154,19 +154,24 @@ public final class Questions {
   /**
    * Calls back if this node comes to have every answer of a run that follows from those logs. The
    * task that it returns gives that up.
+   *
+   * @param mayHold whether answers may be left out that twins hold back, as for their disclosure.
+   *     If any are, {@code done} is given their latest stamp.
    */
-  public Runnable drain(Deployment run, int stages, DepotLogs logs, Runnable done) {
+  public Runnable drain(
+      Deployment run, int stages, DepotLogs logs, boolean mayHold, Consumer<OptionalLong> done) {
     long id = run.id();
     var drain =
         new Drain(
             host.clock(),
-            new Draining(run.priority(), polled -> polled.accept(logs)),
+            new Draining(run.priority(), polled -> polled.accept(logs), mayHold),
             id,
             stages - 1,
             catalog.current().shards().size(),
             _ -> {
-              runDrains.remove(id);
-              done.run();
+              if (runDrains.remove(id) instanceof Drain ended) {
+                done.accept(ended.heldThrough());
+              }
             });
     runDrains.put(id, drain);
     drain.beginAfter(host.random().nextLong(1L << 60));
@@ -232,7 +237,7 @@ public final class Questions {
       question.drainBy(
           new Drain(
               host.clock(),
-              new Draining(Lane.BACKGROUND, depots::ask),
+              new Draining(Lane.BACKGROUND, depots::ask, false),
               program.id(),
               stages - 1,
               catalog.current().shards().size(),
@@ -297,7 +302,8 @@ public final class Questions {
         twins.check(
             new LaneShard(in.hasMore() ? Lane.read(in) : Lane.BACKGROUND, shard),
             check,
-            ends -> send(from, reply.list(ends, Place::write)));
+            in.hasMore() && in.flag(),
+            met -> send(from, met.write(reply)));
       }
       case MET -> {
         long program = in.natural();
@@ -305,13 +311,14 @@ public final class Questions {
         long attempt = in.natural();
         int stage = in.index();
         int shard = in.index();
-        List<Place> ends = in.list(Place::read);
+        DrainCheck.Met met = DrainCheck.Met.read(in);
+        List<Place> ends = met.ends();
         if (checkListeners.get(attempt) instanceof CheckListener listener) {
           listener.met(from, program, stage, shard, ends);
         } else if (question != null && !ends.isEmpty()) {
-          question.drain().ifPresent(drain -> drain.met(attempt, stage, shard, ends));
+          question.drain().ifPresent(drain -> drain.met(attempt, stage, shard, met));
         } else if (runDrains.get(program) instanceof Drain drain && !ends.isEmpty()) {
-          drain.met(attempt, stage, shard, ends);
+          drain.met(attempt, stage, shard, met);
         }
       }
     }
@@ -328,8 +335,10 @@ public final class Questions {
   private final class Draining implements Drain.Fleet {
     private final Lane lane;
     private final Consumer<Consumer<DepotLogs>> logs;
+    private final boolean mayHold;
 
-    Draining(Lane lane, Consumer<Consumer<DepotLogs>> logs) {
+    Draining(Lane lane, Consumer<Consumer<DepotLogs>> logs, boolean mayHold) {
+      this.mayHold = mayHold;
       this.lane = lane;
       this.logs = logs;
     }
@@ -341,7 +350,7 @@ public final class Questions {
 
     @Override
     public void check(long attempt, int shard, DrainCheck check) {
-      Out message = checkMessage(new LaneShard(lane, shard), attempt, check);
+      Out message = checkMessage(new LaneShard(lane, shard), attempt, check).flag(mayHold);
       catalog.current().shards().get(shard).forEach(node -> send(node, message));
     }
 

@@ -3,6 +3,7 @@ package dev.tallymark.tally.replace;
 import static java.util.function.Predicate.not;
 
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.AnswerFence;
@@ -115,7 +116,8 @@ final class Cutover {
   /** How long the planning took, if that was too long to hold the answers back for. */
   private OptionalLong planningMillis = OptionalLong.empty();
 
-  private boolean triedAhead;
+  /** For each planning whose time was passed, how far the subscribers came meanwhile. */
+  private final List<Long> advances = new ArrayList<>();
 
   /** For each open question that may read the relation, how far its answers have come. */
   private SortedMap<String, Long> questions = new TreeMap<>();
@@ -254,7 +256,7 @@ final class Cutover {
     } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
       plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));
-    } else if (planningMillis.isPresent() && revision.wallClock() && !triedAhead) {
+    } else if (planningMillis.isPresent() && (revision.wallClock() || advances.size() > 1)) {
       planAhead(first, planningMillis.getAsLong());
     } else {
       context.reservedWorkers.reserve(this::planBehindFence);
@@ -265,23 +267,45 @@ final class Cutover {
    * It chooses a time that will still lie ahead when the planning is done, so that needs no fence.
    */
   private void planAhead(LogPoll.Replies first, long millis) {
-    triedAhead = true;
-    long at = Math.max(chosenTime(first), context.host.clock().wallMillis()) + 2 * millis;
+    long earliest = chosenTime(first);
+    long byPace = Math.max(earliest, aheadOfSubscribers(first));
+    long at =
+        revision.wallClock()
+            ? Math.max(byPace, Math.max(earliest, context.host.clock().wallMillis()) + 2 * millis)
+            : byPace;
     if (revision.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done made
         && made.at() <= at) {
       finish(made);
     } else {
-      plan(first, at, schedules -> commitUnlessPassed(at, schedules));
+      plan(first, at, schedules -> commitUnlessPassed(earliest, at, schedules));
     }
   }
 
-  private void commitUnlessPassed(long at, List<Change.Schedule> schedules) {
+  /** It goes by the lesser of two advances, so that one leap of the closes sets no pace. */
+  private long aheadOfSubscribers(LogPoll.Replies replies) {
+    if (advances.size() < 2) {
+      return Time.NEVER;
+    }
+    long advance = Math.min(advances.getLast(), advances.get(advances.size() - 2));
+    long progress =
+        IntStream.range(0, programs.size())
+            .mapToLong(i -> progress(replies, i))
+            .min()
+            .orElse(Time.NEVER);
+    return Math.min(
+        Saturating.add(chosenTime(replies), Saturating.add(advance, advance)),
+        latestToChoose(progress));
+  }
+
+  /** {@code earliest} is the time that would have done when the planning began. */
+  private void commitUnlessPassed(long earliest, long at, List<Change.Schedule> schedules) {
     fence(
         at,
         (fence, replies) -> {
           if (chosenTime(replies) <= at) {
             commit(fence, at, schedules);
           } else {
+            advances.add(earliest == Time.NEVER ? Time.FOR_EVER : chosenTime(replies) - earliest);
             retry();
           }
         });
@@ -293,7 +317,7 @@ final class Cutover {
         Time.NEVER,
         (fence, replies) -> {
           long at = chosenTime(replies);
-          if (programs.size() > 1 && planningMillis.isEmpty()) {
+          if (programs.size() > 1) {
             planBehindShortFence(fence, replies, at);
           } else {
             plan(replies, at, schedules -> commit(fence, at, schedules));
@@ -327,7 +351,7 @@ final class Cutover {
             planningMillis = OptionalLong.of(context.host.clock().steadyMillis() - began);
             // The first try to lift it may still be under way, or have failed.
             catalog.propose(
-                new Change.LiftFence(fence.token()), _ -> commitUnlessPassed(at, schedules));
+                new Change.LiftFence(fence.token()), _ -> commitUnlessPassed(at, at, schedules));
           }
         });
   }

@@ -44,7 +44,7 @@ public sealed interface ReplaceOutcome {
   /** The program has been removed. */
   record Gone() implements ReplaceOutcome {}
 
-  /** The catalog has no room, or other changes kept coming between. */
+  /** The catalog has no room, or other changes or answers kept coming between. */
   record Refused() implements ReplaceOutcome {}
 
   /** The tables that are still needed leave no room for this one. */

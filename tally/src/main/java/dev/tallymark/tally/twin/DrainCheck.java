@@ -6,6 +6,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Place;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -20,6 +21,26 @@ import java.util.TreeMap;
  */
 public record DrainCheck(
     long program, int stage, Cut closes, SortedMap<String, Long> lengths, List<Place> sent) {
+
+  /**
+   * The reply of a twin that has met a check.
+   *
+   * @param ends of its outboxes. That of the answers comes last.
+   * @param heldThrough if it holds answers back that have yet to reach an outbox, their latest
+   *     stamp
+   */
+  public record Met(List<Place> ends, OptionalLong heldThrough) {
+    public Out write(Out out) {
+      out.list(ends, Place::write);
+      heldThrough.ifPresent(out::signed);
+      return out;
+    }
+
+    public static Met read(In in) {
+      return new Met(
+          in.list(Place::read), in.hasMore() ? OptionalLong.of(in.signed()) : OptionalLong.empty());
+    }
+  }
 
   /** Whether the twin has been given those inputs, and the program has worked through them. */
   boolean isMetBy(Frontier frontier, Inbox inbox, Evaluations evaluations) {

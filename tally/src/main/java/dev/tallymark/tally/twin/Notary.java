@@ -17,10 +17,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Lets an answer leave only behind its evidence: the closes that cover its need, with their counts.
@@ -164,6 +166,20 @@ final class Notary {
     packers()
         .forEach(one -> limits.merge(one.program().id(), one.packedAnswers().limit(), Math::min));
     return limits;
+  }
+
+  /**
+   * The latest stamp of the program's answers here. Empty if some are packed, or there are none.
+   */
+  OptionalLong latestHeld(long program) {
+    if (evaluations.get(program).filter(one -> one.packedAnswers().isEmpty()).isEmpty()) {
+      return OptionalLong.empty();
+    }
+    return Stream.concat(
+            held.getOrDefault(program, List.of()).stream().map(Held::answer),
+            undisclosed.answers().filter(answer -> answer.program() == program))
+        .mapToLong(answer -> answer.tuple().stamp())
+        .max();
   }
 
   void forget(long program) {

@@ -36,7 +36,6 @@ import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
-import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
 import java.util.List;
@@ -380,15 +379,25 @@ public final class Twin {
                     .toList());
   }
 
-  /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */
-  public Optional<List<Place>> check(DrainCheck check) {
+  /**
+   * Empty unless its outboxes now have all that the check asks for.
+   *
+   * @param mayHold whether they may lack answers that it holds back, if it says how late those are
+   */
+  public Optional<DrainCheck.Met> check(DrainCheck check, boolean mayHold) {
     boolean met = check.isMetBy(frontier, inbox, evaluations);
     if (!leaving.isEmpty() || !evaluations.areAtRest()) {
       turn.within(0);
     }
-    return met && leaving.isEmpty() && !notary.limits().containsKey(check.program())
-        ? Optional.of(outboxes.all().map(Outbox::sealEnd).toList())
-        : Optional.empty();
+    if (!met || !leaving.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean holds = notary.limits().containsKey(check.program());
+    OptionalLong held =
+        holds && mayHold ? notary.latestHeld(check.program()) : OptionalLong.empty();
+    return holds && held.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new DrainCheck.Met(outboxes.all().map(Outbox::sealEnd).toList(), held));
   }
 
   public Readings readings() {
