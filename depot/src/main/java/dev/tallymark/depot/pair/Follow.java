@@ -25,9 +25,9 @@ final class Follow extends Session {
   private long durable;
   private long probe;
 
-  Follow(Self self, String peer, Message.Invitation invitation, Runnable onAdopted) {
+  Follow(Self self, String peer, Message.Hello hello, Runnable onAdopted) {
     super(self, peer, Self.freshName(self.host));
-    this.invitation = invitation;
+    invitation = hello.invitation();
     this.onAdopted = onAdopted;
     state =
         new Message.State(
@@ -37,7 +37,8 @@ final class Follow extends Session {
             self.claim(),
             self.oldCopies.lacking(),
             self.isRestored(),
-            self.hasJustStarted());
+            self.hasJustStarted(),
+            hello.end().filter(self::goesFurtherThan).isPresent());
   }
 
   Message.Invitation invitation() {

@@ -256,7 +256,7 @@ public final class Member {
         return;
       }
     }
-    var follow = new Follow(self, from, hello.invitation(), steps::adopted);
+    var follow = new Follow(self, from, hello, steps::adopted);
     enter(follow);
     follow.greet();
   }

@@ -29,8 +29,13 @@ sealed interface Message {
       Point committed)
       implements Message {}
 
-  /** Opens a session: from an owner to its replica, or from a survivor to a spare. */
-  record Hello(Invitation invitation, Pair pair, Optional<LogPoint> required) implements Message {}
+  /**
+   * Opens a session: from an owner to its replica, or from a survivor to a spare.
+   *
+   * @param end of the sender's log. An earlier build does not say.
+   */
+  record Hello(Invitation invitation, Pair pair, Optional<LogPoint> required, Optional<Point> end)
+      implements Message {}
 
   /** Attempts are numbered, so that a slow one cannot break up the session of a later one. */
   record Invitation(long incarnation, long attempt) {}
@@ -41,6 +46,7 @@ sealed interface Message {
    * @param lacking a committed point that the sender's log does not pass through
    * @param restored its log may be an old copy, which the tally nodes have yet to confirm
    * @param justStarted its process has not been in step with a partner yet
+   * @param goesFurther its log passes through the end that the hello named, and is longer
    */
   record State(
       Invitation invitation,
@@ -49,7 +55,8 @@ sealed interface Message {
       Claim claim,
       Optional<LogPoint> lacking,
       boolean restored,
-      boolean justStarted)
+      boolean justStarted,
+      boolean goesFurther)
       implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */

@@ -8,6 +8,7 @@ import dev.tallymark.seal.Invariant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,10 @@ final class Reconcile extends Session {
   }
 
   void start() {
-    repeat(Phase.GREETING, new Message.Hello(invitation, self.pair(), self.oldCopies.required()));
+    repeat(
+        Phase.GREETING,
+        new Message.Hello(
+            invitation, self.pair(), self.oldCopies.required(), Optional.of(self.log.end())));
   }
 
   void receive(Message.State state) {
@@ -94,7 +98,13 @@ final class Reconcile extends Session {
     OptionalLong registered = self.site().log();
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
-    boolean theirsIsBest = Claim.STRENGTH.compare(theirs, mine) > 0;
+    boolean theirsIsStronger = Claim.STRENGTH.compare(theirs, mine) > 0;
+    // Terms go back if a site goes on from old disks. So a copy that has all of the other, and
+    // more, is taken whatever its term. At worst, calls whose outcome was unknown take effect.
+    boolean theirsIsBest =
+        theirsIsStronger
+            ? !(areWholeCopies(mine, theirs) && self.goesFurtherThan(theirs.end()))
+            : areWholeCopies(mine, theirs) && state.goesFurther();
     Claim best = theirsIsBest ? theirs : mine;
     if (registered.isPresent() && best.log() != registered.getAsLong()) {
       listener.lost(NO_LOG);
@@ -118,7 +128,7 @@ final class Reconcile extends Session {
     }
     // A member that was not restored vouches for a copy that is no stronger than its own.
     boolean vouchedFor =
-        (!self.isRestored() && !theirsIsBest)
+        (!self.isRestored() && !theirsIsStronger)
             || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0);
     if (!vouchedFor) {
       self.markRestored(true);
@@ -145,6 +155,11 @@ final class Reconcile extends Session {
     catchUp.proceed();
   }
 
+  private static boolean areWholeCopies(Claim one, Claim other) {
+    return one.log() == other.log()
+        && Stream.of(one, other).allMatch(claim -> claim.registered() && claim.synced() > 0);
+  }
+
   /** Whether a store that was set aside here shows that this depot is not a new one. */
   private boolean hasHadALog() {
     return self.host.disk().damagedStores().stream()
@@ -158,18 +173,38 @@ final class Reconcile extends Session {
             this,
             restored,
             lacking -> {
-              restoreCheck = null;
-              if (lacking.isEmpty()) {
-                offer();
-              } else {
+              if (lacking.isPresent()) {
                 self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog
                 listener.lost(OldCopyGuard.REASON);
+              } else if (restored) {
+                offerInANewEpoch();
+              } else {
+                offer();
               }
             });
     restoreCheck.ask();
   }
 
+  /**
+   * A restored log has forgotten the terms since its backup. An old disk may still have one of
+   * them, and would then outweigh all that is committed from now on. The terms of a new epoch are
+   * above those. It ends this session, and the next one offers the log.
+   */
+  private void offerInANewEpoch() {
+    self.restoreConfirmed();
+    if (self.isPastForgottenTerms()) {
+      offer();
+      return;
+    }
+    // The catalog may have lost epochs too, and takes only the next one.
+    long epoch = Math.min(self.site().epoch(), self.pair().epoch());
+    self.catalog.propose(
+        new Change.ChangePair(self.depot, epoch, self.name(), peer),
+        _ -> after(RESEND_MILLIS, this::offerInANewEpoch));
+  }
+
   private void offer() {
+    restoreCheck = null;
     phase = Phase.OFFERING;
     var claim = new Claim(self.log.name(), self.standing().registered(), term, self.log.end());
     repeat(Phase.OFFERING, new Message.Adopt(name, claim));

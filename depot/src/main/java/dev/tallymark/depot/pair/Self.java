@@ -3,6 +3,7 @@ package dev.tallymark.depot.pair;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
@@ -38,6 +39,7 @@ final class Self {
   private boolean justStarted = true;
   private long createdLog = Log.UNNAMED;
   private long ledgerDue = Long.MAX_VALUE;
+  private long lastForgottenEpoch = Long.MAX_VALUE;
 
   Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
     this.lacksLedger = lacksLedger;
@@ -89,6 +91,20 @@ final class Self {
     return new Claim(log.name(), standing.registered(), standing.synced(), log.end());
   }
 
+  /** Whether its log has all of a copy that ends at this point, and more. */
+  boolean goesFurtherThan(Point end) {
+    return log.length() > end.position() && log.passesThrough(end);
+  }
+
+  /** The catalog is fresh, so the terms that a restored log has forgotten are of no later epoch. */
+  void restoreConfirmed() {
+    lastForgottenEpoch = Math.min(lastForgottenEpoch, Math.max(pair().epoch(), site().epoch()));
+  }
+
+  boolean isPastForgottenTerms() {
+    return pair().epoch() > lastForgottenEpoch;
+  }
+
   Message.Invitation nextInvitation() {
     return new Message.Invitation(incarnation, ++attempts);
   }
@@ -119,6 +135,7 @@ final class Self {
   /** Members that do not know their log to be registered meet again, before they take any call. */
   void reconciled() {
     justStarted &= !standing.registered();
+    lastForgottenEpoch = Long.MAX_VALUE;
   }
 
   /** Whether it has no entry, and does not know that its depot may write one. */

@@ -25,12 +25,13 @@ final class Wire {
       case Message.Hello m -> {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
         point(m.required(), out);
+        m.end().ifPresent(end -> end.write(out));
       }
       case Message.State m -> {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
         point(m.lacking(), out);
-        out.flag(m.restored()).flag(m.justStarted());
+        out.flag(m.restored()).flag(m.justStarted()).flag(m.goesFurther());
       }
       case Message.Want m -> m.from().write(out.octet(13).fixed(m.log()).flag(m.entries()));
       case Message.Offer m -> {
@@ -84,7 +85,12 @@ final class Wire {
               in.fixed(),
               in.natural(),
               Point.read(in));
-      case 1 -> new Message.Hello(invitation(in), Pair.read(in), point(in));
+      case 1 ->
+          new Message.Hello(
+              invitation(in),
+              Pair.read(in),
+              point(in),
+              in.hasMore() ? Optional.of(Point.read(in)) : Optional.empty());
       case 2 ->
           new Message.State(
               invitation(in),
@@ -92,6 +98,7 @@ final class Wire {
               in.natural(),
               Claim.read(in),
               point(in),
+              in.hasMore() && in.flag(),
               in.hasMore() && in.flag(),
               in.hasMore() && in.flag());
       case 3 -> new Message.Gone(in.fixed());

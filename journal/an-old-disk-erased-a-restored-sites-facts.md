@@ -1,0 +1,15 @@
+# An old disk erased the facts of a site that had been restored
+
+**How it showed.** A site was restored as the runbook says, and then acknowledged 100 facts. Later one member was started on its disk from before the restore, or an earlier backup was restored into it. Its whole partner halted, and at its next start cut its log back to the old one. The 100 facts were then on neither disk, which breaks B1 and F1.
+
+**Found by** a tester of the operator's tools, on real processes. It showed after a restore from a member's backup, from a spare's, and from damaged stores, and not at a site that had never been restored.
+
+**The cause.** Of two copies, the one with the later term wins. Each restart raises the term, and a restore takes it back to that of the backup, or to 1. So copies from before the restore outweighed the live log.
+
+**The fix** has two parts.
+- A pair that goes on from a restored log first has the catalog start a new epoch. Its terms are above all earlier ones.
+- A whole copy that has all of the other, and more, is taken whatever its term. That covers machines that were rolled back with no mark of a restore, and sites that an earlier build restored. The extra entries were either committed, or are calls whose outcome was unknown.
+
+**The test.** All eight cases of `OldDiskAfterRestoreTest` fail without the fix, and each part has a mutant.
+
+**What it cost.** A restore makes one change to the catalog, and asks the twins twice. `Hello` and `State` each have one more field at their end, which earlier builds ignore. Beside such a build, an owner does not learn that its replica's copy goes further.

@@ -1,0 +1,85 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A site has gone on from an earlier copy of its log, and has so forgotten the terms of its last
+ * restarts. A disk from that time then comes back beside a whole partner.
+ */
+class OldDiskAfterRestoreTest {
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+  private final Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, false", "d000-b, false", "d000-a, true", "d000-b, true"})
+  void aDiskWithAnEntryThatWasLostDoesNotReplaceThePartnersLog(String node, boolean asBackup) {
+    FakeDisk.Copy backup = backUpAndRestart();
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
+    FakeDisk.Copy old = fleet.member(node).disk().copy();
+    site("d000").forEach(member -> fleet.member(member).wipe());
+    connect.run();
+    fleet.member("d000-a").restore(asRestored(backup));
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThatLaterFactsSurvive(node, asBackup ? asRestored(old) : old);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, false", "d000-b, false", "d000-a, true", "d000-b, true"})
+  void norDoesOneAfterBothMachinesWereRolledBackAndLostNothing(String node, boolean asBackup) {
+    FakeDisk.Copy image = backUpAndRestart();
+    FakeDisk.Copy old = fleet.member(node).disk().copy();
+    site("d000").forEach(member -> fleet.member(member).restore(image));
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThatLaterFactsSurvive(node, asBackup ? asRestored(old) : old);
+  }
+
+  /** Each restart raises the term, and adds nothing to the log. */
+  private FakeDisk.Copy backUpAndRestart() {
+    fleet.scan("early", "d000", HOUR, "arrive");
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+    FakeDisk.Copy backup = fleet.member("d000-b").disk().copy();
+    for (int restart = 0; restart < 3; restart++) {
+      fleet.member("d000-a").crash();
+      fleet.member("d000-a").start();
+      fleet.settle();
+    }
+    return backup;
+  }
+
+  private void assertThatLaterFactsSurvive(String node, FakeDisk.Copy old) {
+    fleet.settle();
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.member(node).restore(old);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing))
+        .containsExactlyInAnyOrder(
+            List.of("early", "d000", HOUR), List.of("late", "d000", 3 * HOUR));
+  }
+
+  private static FakeDisk.Copy asRestored(FakeDisk.Copy backup) {
+    var items = new TreeMap<>(backup.items());
+    for (Batch.Edit edit : SiteBackup.restoring(items::get).edits()) {
+      items.put(((Batch.Put) edit).key(), ((Batch.Put) edit).value());
+    }
+    return new FakeDisk.Copy(items);
+  }
+}
