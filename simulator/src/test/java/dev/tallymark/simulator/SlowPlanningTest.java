@@ -160,7 +160,7 @@ class SlowPlanningTest {
     Runnable free = fleet.busyThreads.occupy(slow);
     List<ReplaceOutcome> outcome = beginTable(false);
     long closed = ScriptedFleet.HOUR;
-    for (int planning = 0; planning < 4 && outcome.isEmpty(); planning++) {
+    for (int tries = 0; tries < 4 && outcome.isEmpty(); tries++) {
       for (int second = 0; second < 20; second++) {
         closed += 60_000;
         fleet.close(closed, "d000");
@@ -174,11 +174,12 @@ class SlowPlanningTest {
     }
 
     long passed = closed;
+    long planning = 20 * 60_000;
     assertThat(outcome)
         .singleElement()
         .isInstanceOfSatisfying(
             ReplaceOutcome.Done.class,
-            done -> assertThat(done.at()).isBetween(passed, passed + 20 * 60_000));
+            done -> assertThat(done.at()).isBetween(passed + planning, passed + 2 * planning));
   }
 
   /** The time was chosen behind the first fence, and only the other node has passed it since. */
