@@ -129,6 +129,7 @@ final class Forms {
       case Change.RevokeCertificates c -> out.octet(94).text(c.node()).signed(c.issuedBefore());
       case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
       case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
+      case Change.ReleaseTwin c -> out.octet(163).signed(c.shard()).text(c.lost());
       case Change.ExtendSchema c -> c.changes().write(out.octet(90));
       case Change.Retain c ->
           out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
@@ -231,6 +232,7 @@ final class Forms {
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));
+      case 163 -> new Change.ReleaseTwin((int) in.signed(), in.text());
       case 90 -> new Change.ExtendSchema(SchemaChanges.read(in));
       case 91 -> new Change.RemoveTally(in.text());
       case 92 -> new Change.AddSpare(in.text(), in.text());

@@ -27,6 +27,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
       case Change.IssueToken issue -> Optional.of(tokenSubject(issue.hash()));
       case Change.PlaceShard place -> Optional.of("shard " + place.shard());
       case Change.SettleShard settle -> Optional.of("shard " + settle.shard());
+      case Change.ReleaseTwin release -> Optional.of("shard " + release.shard());
       case Change.Retain _ -> Optional.of("retention");
       case Change.CapDisclosures cap -> Optional.of("cap on " + cap.scope());
       case Change.RemoveProgram _,
@@ -78,6 +79,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
             || inner instanceof Change.SkipVersions
             || inner instanceof Change.BeginMerge
             || inner instanceof Change.NarrowGap
+            || inner instanceof Change.ReleaseTwin
             || inner instanceof Change.ReportCloses
             || inner instanceof Change.ReportPause
             || (inner instanceof Change.Admit admit && !admit.endedStreams().isEmpty())

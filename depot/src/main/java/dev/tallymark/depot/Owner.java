@@ -94,7 +94,9 @@ final class Owner {
     depot = site.depot();
     closesReporter = new ClosesReporter(depot, catalog, log, lead);
     limits = new TimeLimits(genesis, catalog, log, lead, () -> closer != null);
-    reaper = new Reaper(host, catalog, log, streams, lead, readers, limits, closesReporter);
+    reaper =
+        new Reaper(
+            host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */
@@ -131,7 +133,7 @@ final class Owner {
   }
 
   void catalogChanged() {
-    recordSchema();
+    recordSchemaUnlessResting();
     endStreamsAsAdmitted();
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
@@ -178,7 +180,7 @@ final class Owner {
       done.accept(new Response.Replied(new Depot.Overloaded()));
       return;
     }
-    recordSchema();
+    recordSchemaUnlessResting();
     switch (request) {
       case Request.UnderSchema(SchemaChanges changes, Request inner) -> {
         streams.known().learn(changes);
@@ -299,8 +301,15 @@ final class Owner {
     }
   }
 
+  /** A depot that rests records it only before its next fact or close. */
+  private void recordSchemaUnlessResting() {
+    if (!pause.isResting()) {
+      recordSchema();
+    }
+  }
+
   private void closeAll(long through) {
-    recordSchema();
+    recordSchemaUnlessResting();
     if (through > log.horizon(log.length())) {
       host.trace().passed(CloseTrace.Step.BEGUN, through);
     }
@@ -315,6 +324,7 @@ final class Owner {
 
   private void record(Intake.Decision decision) {
     if (!decision.entries().isEmpty()) {
+      recordSchema();
       lead.append(decision.entries());
       if (decision.reply() instanceof Depot.Closed closed && closed.through() == Time.FOR_EVER) {
         lead.whenCommitted(this::reportEnds);

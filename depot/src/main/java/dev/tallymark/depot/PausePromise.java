@@ -96,6 +96,18 @@ final class PausePromise {
     return lead.now() < ahead.through() && hasGoneOn(ahead, log.committed());
   }
 
+  /**
+   * Whether the depot has closed ahead for a while, and has taken nothing later. Its log should
+   * then stay as it is, so that a backup from after that close is enough to restore it.
+   */
+  boolean isResting() {
+    return status()
+        .closedAhead()
+        .filter(ahead -> ahead.through() != Time.FOR_EVER && lead.now() < ahead.through())
+        .filter(ahead -> !hasGoneOn(ahead, log.length()))
+        .isPresent();
+  }
+
   /** Whether the catalog has yet to hear something. */
   boolean isUnsettled() {
     return next().isPresent();

@@ -8,14 +8,17 @@ import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +47,50 @@ class RestoredSiteTest {
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
     assertThat(health("d000-a")).asString().contains("old copy");
     assertThat(fleet.tally("t0").node().troubles()).hasSize(1);
+  }
+
+  @Test
+  void aBackupFromAfterACloseAheadServesThoughFactsWereDueToExpire() {
+    fleet.scan("old", "d000", 1, "arrive");
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.world.run(40_000);
+    restore(backup, "d000-a");
+    fleet.settle();
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+
+    fleet.scan("new", "d000", 20 * HOUR + 1, "arrive");
+    fleet.world.run(40_000);
+    assertThat(fleet.member("d000-a").node().log().start()).as("once it goes on").isPositive();
+  }
+
+  @Test
+  void andThoughTheSchemaHasGrown() {
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    String grown = ScriptedFleet.example("../schema") + ".static extra(a: symbol)\n";
+    var known = new KnownSchema(ScriptedFleet.SCHEMA);
+    fleet.catalog.apply(
+        new Change.ExtendSchema(
+            known
+                .changes()
+                .followedBy(new Source("schema.dl", grown), known.newest())
+                .orElseThrow()));
+    fleet.world.run(15_000);
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+    fleet.scan("new", "d000", 20 * HOUR + 1, "arrive");
+    fleet.close(50 * HOUR, "d000");
+    fleet.settle();
+    assertThat(fleet.answers("t0", missing)).hasSize(1);
+  }
+
+  private FakeDisk.Copy closeAheadAndBackUp() {
+    fleet.world.setWallMillis(10 * HOUR);
+    fleet.close(9 * HOUR, "d000");
+    fleet.closeAhead(20 * HOUR, "d000");
+    return fleet.member("d000-a").disk().copy();
   }
 
   @Test

@@ -318,6 +318,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public List<Change.ReleaseTwin> releasesOf(String node) {
+    return Understudy.releasesOf(node, catalog.current(), answers);
+  }
+
+  @Override
   public boolean isWhole() {
     List<List<String>> twins = catalog.current().shards();
     return answers.areWhole()

@@ -3,7 +3,9 @@ package dev.tallymark.tally;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.tally.answers.Answers;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,21 @@ final class Understudy {
     lookedAt = host.clock().steadyMillis();
     watchingSince = lookedAt;
     host.clock().after(LOOK_MILLIS, this::look);
+  }
+
+  /** A twin that is leaving counts as lost as soon as any other would, while another is heard. */
+  static List<Change.ReleaseTwin> releasesOf(String node, Fleet fleet, Answers answers) {
+    var releases = new ArrayList<Change.ReleaseTwin>();
+    for (int number = 0; number < fleet.shards().size(); number++) {
+      int shard = number;
+      List<String> twins = fleet.shards().get(shard);
+      if (twins.indexOf(node) >= 2
+          && answers.silentMillis(shard, node) > LOST_MILLIS
+          && twins.stream().anyMatch(twin -> answers.silentMillis(shard, twin) < LOST_MILLIS)) {
+        releases.add(new Change.ReleaseTwin(shard, node));
+      }
+    }
+    return releases;
   }
 
   private void look() {

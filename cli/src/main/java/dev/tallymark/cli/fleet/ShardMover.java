@@ -21,6 +21,7 @@ record ShardMover(Admin admin) {
   private static final int LOOKS_FOR_TAKERS = 60;
 
   private static final int LOOKS_A_NOTE = 60;
+  private static final int LOOKS_A_RELEASE = 20;
 
   void balance() throws IOException, InterruptedException {
     while (begin(choosing(settled()).balancing())) {
@@ -29,14 +30,33 @@ record ShardMover(Admin admin) {
   }
 
   void evacuate(String node) throws IOException, InterruptedException {
-    for (var shards = settled();
-        shards.stream().anyMatch(twins -> twins.contains(node));
-        shards = settled()) {
-      if (!begin(choosing(shards).evacuating(node))) {
+    for (int looks = 1; ; looks++) {
+      JsonNode shards = shards();
+      boolean isLeaving = isAmong(shards, "leaving", node);
+      if (!isLeaving && !isAmong(shards, "twins", node)) {
+        return;
+      }
+      if (!moving(shards).isEmpty()) {
+        if (isLeaving && looks % LOOKS_A_RELEASE == 0) {
+          removeIfLost(node);
+        }
+        awaitNextLook(shards, looks);
+      } else if (!begin(choosing(twinsOf(shards)).evacuating(node))) {
         throw new BadConfig(
             "No other tally node can take a shard of "
                 + node
                 + ": it must serve, and be on another host than that shard's other twin.");
+      }
+    }
+  }
+
+  /** No move ends while a site is silent, so the fleet lets a node go that has been silent too. */
+  private void removeIfLost(String node) throws IOException, InterruptedException {
+    if (admin.health(admin.dir().config().process(node)).isEmpty()) {
+      try {
+        admin.call("DELETE", "/v1/tallies/" + node, "", "the removal");
+      } catch (BadConfig notYet) {
+        System.out.println(node + " does not reply, and cannot be let go yet.");
       }
     }
   }
@@ -57,20 +77,41 @@ record ShardMover(Admin admin) {
   /** Each shard's twins, once no move is under way. */
   private List<List<String>> settled() throws IOException, InterruptedException {
     for (int looks = 1; ; looks++) {
-      JsonNode shards = admin.call("GET", "/v1/tallies", "", "the moves").path("shards");
-      List<JsonNode> moving =
-          shards.valueStream().filter(shard -> !shard.path("leaving").isEmpty()).toList();
-      if (moving.isEmpty()) {
-        return shards
-            .valueStream()
-            .map(shard -> shard.path("twins").valueStream().map(JsonNode::asString).toList())
-            .toList();
+      JsonNode shards = shards();
+      if (moving(shards).isEmpty()) {
+        return twinsOf(shards);
       }
-      if (looks % LOOKS_A_NOTE == 0) {
-        System.out.println("Still moving: " + moving);
-      }
-      Thread.sleep(LOOK);
+      awaitNextLook(shards, looks);
     }
+  }
+
+  private static void awaitNextLook(JsonNode shards, int looks) throws InterruptedException {
+    if (looks % LOOKS_A_NOTE == 0) {
+      System.out.println("Still moving: " + moving(shards));
+    }
+    Thread.sleep(LOOK);
+  }
+
+  private JsonNode shards() throws IOException, InterruptedException {
+    return admin.call("GET", "/v1/tallies", "", "the moves").path("shards");
+  }
+
+  private static List<JsonNode> moving(JsonNode shards) {
+    return shards.valueStream().filter(shard -> !shard.path("leaving").isEmpty()).toList();
+  }
+
+  private static List<List<String>> twinsOf(JsonNode shards) {
+    return shards
+        .valueStream()
+        .map(shard -> shard.path("twins").valueStream().map(JsonNode::asString).toList())
+        .toList();
+  }
+
+  private static boolean isAmong(JsonNode shards, String role, String node) {
+    return shards
+        .valueStream()
+        .flatMap(shard -> shard.path(role).valueStream())
+        .anyMatch(name -> name.asString().equals(node));
   }
 
   private ShardMoves choosing(List<List<String>> shards) throws IOException, InterruptedException {

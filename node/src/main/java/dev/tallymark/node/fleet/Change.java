@@ -227,6 +227,9 @@ public sealed interface Change {
    */
   record SettleShard(int shard, List<String> twins) implements Change {}
 
+  /** A twin that is lost stops counting before its move has ended. Refused unless it is leaving. */
+  record ReleaseTwin(int shard, String lost) implements Change {}
+
   /** Refused unless it is the next revision, so it was compared with the schema in force. */
   record ExtendSchema(SchemaChanges changes) implements Change {}
 

@@ -53,6 +53,15 @@ final class Placements {
         : unchanged(fleet, false);
   }
 
+  static Transition release(Fleet fleet, Change.ReleaseTwin release) {
+    var twins = new ArrayList<>(twinsOf(fleet, release.shard()));
+    if (twins.indexOf(release.lost()) < 2) {
+      return unchanged(fleet, false);
+    }
+    twins.remove(release.lost());
+    return placed(fleet, release.shard(), twins);
+  }
+
   /** None if there is no such shard. */
   private static List<String> twinsOf(Fleet fleet, int shard) {
     return shard >= 0 && shard < fleet.shards().size() ? fleet.shards().get(shard) : List.of();

@@ -107,6 +107,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.RevokeCertificates revoke -> MembershipChanges.revoke(fleet, revoke);
       case Change.PlaceShard place -> Placements.place(fleet, place);
       case Change.SettleShard settle -> Placements.settle(fleet, settle);
+      case Change.ReleaseTwin release -> Placements.release(fleet, release);
     };
   }
 

@@ -34,18 +34,38 @@ record MembershipCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bod
         (machines, done) -> machines.role().look(done),
         view -> {
           requireOtherCopies(view, node);
-          propose(
+          boolean replied = view.shards().stream().anyMatch(twins -> twins.containsKey(node));
+          releaseAndRemove(
               session,
-              new Change.RemoveTally(node),
-              fleet ->
-                  fleet.tallies().contains(node)
-                      ? new Problem(
-                          409,
-                          node
-                              + " still runs a shard. Move that first, as `tallymark remove-node` does.")
-                      : new Problem(
-                          404, "There is no tally node of this name. GET /v1/tallies lists them."));
+              node,
+              replied ? List.of() : session.ask(machines -> machines.role().releasesOf(node)));
         });
+  }
+
+  /** A release that is refused shows in the refusal of the removal. */
+  private static void releaseAndRemove(
+      Session<Tally> session, String node, List<Change.ReleaseTwin> releases) {
+    if (!releases.isEmpty()) {
+      session.<Catalog.Outcome>await(
+          (machines, done) -> machines.catalog().propose(releases.getFirst(), done),
+          outcome -> {
+            if (outcome == Catalog.Outcome.UNKNOWN) {
+              throw Problem.noQuorum();
+            }
+            releaseAndRemove(session, node, releases.subList(1, releases.size()));
+          });
+      return;
+    }
+    propose(
+        session,
+        new Change.RemoveTally(node),
+        fleet ->
+            fleet.tallies().contains(node)
+                ? new Problem(
+                    409,
+                    node + " still runs a shard. Move that first, as `tallymark remove-node` does.")
+                : new Problem(
+                    404, "There is no tally node of this name. GET /v1/tallies lists them."));
   }
 
   /** Every tally node holds the answers, and two others must go on doing so (I8). */

@@ -157,6 +157,11 @@ class ApiTest {
     }
 
     @Override
+    public List<Change.ReleaseTwin> releasesOf(String node) {
+      return List.of();
+    }
+
+    @Override
     public boolean isWhole() {
       return true;
     }

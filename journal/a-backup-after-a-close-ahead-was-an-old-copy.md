@@ -1,0 +1,16 @@
+# A backup from after a close ahead was taken for an old copy
+
+**How it showed.** A site closed ahead, was backed up, and stayed on for some seconds with no fact or close. It then lost both disks. The restored site never served, and had to be written off. It was enough that the fleet had a retention, or that the schema had grown.
+
+**Found by** a tester of the operator's tools.
+
+**Cause.** The owner went on writing entries of its own: expiries, the states of programs, and news of the schema. The twins saw those, and a restored log must pass through every point that they have seen.
+
+**Fix.** A depot that has closed ahead, and has taken nothing later, leaves its log as it is (`PausePromise.isResting`). It expires nothing, and records a new schema only just before its next fact or close.
+We did not let the check pass over such entries. A twin cannot tell what kind of entry it has been sealed past, and its places would lie beyond the end of the restored log.
+
+**Test.** Two cases of `RestoredSiteTest`, with a mutant.
+
+**Cost.** Facts outlast their retention while their depot rests, as they do when it is switched off.
+
+**What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so.
