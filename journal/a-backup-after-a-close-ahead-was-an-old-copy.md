@@ -13,4 +13,4 @@ We did not let the check pass over such entries. A twin cannot tell what kind of
 
 **Cost.** Facts outlast their retention while their depot rests, as they do when it is switched off.
 
-**What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so.
+**What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so. `RestoredSiteTest` pins the second as a known bug.

@@ -13,7 +13,7 @@
 - Only one twin goes back at a time, and only if the other has saved as much of every log (`TurnToGoBack`).
 - A write-off chooses the twin with the most entries, added up over its programs. That would favour one that has just gone back, since it has one more program. Until such a twin has again what it forgot of the lost site, it counts for one program only.
 
-**Tests.** In `KeptCheckpointFaultsTest`, `aSiteIsDestroyedJustAsBothCrash` is no longer a known bug. `aSiteIsDestroyedJustAsOneGoesBack` and `aSiteIsDestroyedAndThenOneTwinLosesItsDisk` are new, with three mutants.
+**Tests.** In `KeptCheckpointFaultsTest`, `aSiteIsDestroyedJustAsBothCrash` is no longer a known bug. `aSiteIsDestroyedJustAsOneGoesBack`, `evenToACheckpointThatHasMostOfTheLog` and `aSiteIsDestroyedAndThenOneTwinLosesItsDisk` are new, with three mutants.
 
 **Cost.** A lone suspension, where facts may expire, now writes the twin's store once more, and no checkpoint is made until that is done. The disk needs room for that copy twice over, or the twin keeps none, as it already did on a short disk.
 A restart no longer tries the program again by itself: the twin must go back, which needs the other twin. An offer of a copy has one more flag at its end.

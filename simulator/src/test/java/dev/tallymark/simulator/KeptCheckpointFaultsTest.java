@@ -153,6 +153,22 @@ class KeptCheckpointFaultsTest {
   /** A twin that has gone back hears no more from the site. */
   @Test
   void aSiteIsDestroyedJustAsOneGoesBack() {
+    destroyTheSiteAsOneGoesBack();
+  }
+
+  /** That twin then has more entries than the other, if they are added up over its programs. */
+  @Test
+  void evenToACheckpointThatHasMostOfTheLog() {
+    endFault();
+    blamedAtT0.add(program("first").mark());
+    blamedAtT1.add(program("second").mark());
+    TWINS.forEach(this::restart);
+    scanForHours(3);
+
+    destroyTheSiteAsOneGoesBack();
+  }
+
+  private void destroyTheSiteAsOneGoesBack() {
     fleet.world.run(60_000);
     Set<String> erased = new HashSet<>();
     for (String node : TWINS) {

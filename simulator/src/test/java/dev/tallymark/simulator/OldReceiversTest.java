@@ -105,6 +105,11 @@ class OldReceiversTest {
                         && message.from().equals(away)
                         && List.of(first, second).contains(message.to())
                         && Route.read(new In(message.body())).to() != Route.ANSWERS);
+    var _ =
+        fleet
+            .world
+            .network()
+            .lose(message -> message.topic() == Topic.COPY && message.from().equals(away));
     fleet.tally(away).start();
     fleet.world.run(150_000);
     fleet.close(START + 40 * HOUR, "d000", "d001");

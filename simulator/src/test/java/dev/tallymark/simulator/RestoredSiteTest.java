@@ -67,7 +67,8 @@ class RestoredSiteTest {
   @Test
   void andThoughTheSchemaHasGrown() {
     FakeDisk.Copy backup = closeAheadAndBackUp();
-    String grown = ScriptedFleet.example("../schema") + ".static extra(a: symbol)\n";
+    String grown =
+        ScriptedFleet.example("../schema").replace(" blinded", "") + ".static extra(a: symbol)\n";
     var known = new KnownSchema(ScriptedFleet.SCHEMA);
     fleet.catalog.apply(
         new Change.ExtendSchema(
@@ -84,6 +85,21 @@ class RestoredSiteTest {
     fleet.close(50 * HOUR, "d000");
     fleet.settle();
     assertThat(fleet.answers("t0", missing)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("the site that was restored")
+  void andThoughItHasLetADepotJoin() {
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    fleet.catalog.apply(new Change.AddSite("d001", site("d001"), "a hash"));
+    fleet.startDepot("d001");
+    fleet.world.run(30_000);
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a"))
+        .as("the site that was restored")
+        .isInstanceOf(Health.Serving.class);
   }
 
   private FakeDisk.Copy closeAheadAndBackUp() {
