@@ -13,3 +13,7 @@
 **The test.** All eight cases of `OldDiskAfterRestoreTest` fail without the fix, and each part has a mutant.
 
 **What it cost.** A restore makes one change to the catalog, and asks the twins twice. `Hello` and `State` each have one more field at their end, which earlier builds ignore. Beside such a build, an owner does not learn that its replica's copy goes further.
+
+**Tried by a tester.** On real processes, the fix as first written held with a node killed as the new epoch began, at a depot that had left, with old disks that were longer than the live log, and through a rolling upgrade.
+It did not hold where the old copy had an entry that the live log lacked, and the live terms were not above its own: after both machines were rolled back whole, or after the catalog too was restored from before a failover.
+The whole owner then cut its log back at its next start, and 100 of 101 facts were on neither disk, in both runs of each case.

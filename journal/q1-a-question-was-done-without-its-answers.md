@@ -13,8 +13,11 @@ Any depot that had not closed since the stream was added did this, and not only 
 
 **The fix.** `LogEnd.closeOf` follows the rule of `Mark.of`. `RestartRecovery` had the same mistake, which lowered the progress that a restarted node must regain before it vouches for a replacement. It uses the same method now.
 
-**The test.** `QuestionsOfAddedStreamsTest`, which fails without the fix. The relative in `RestartRecovery` was found by reading, and has no test. Nobody else has tried to break this fix.
+**The test.** `QuestionsOfAddedStreamsTest`, which fails without the fix. The relative in `RestartRecovery` was found by reading, and has no test.
 
 **What it cost.** Nothing.
 
 A relative showed [while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md).
+
+**Tried by a tester.** Five streams were added on real processes after a depot had left, and before, while and after others joined. Every question about them that finished was right, also after each twin had restarted, and the test fails with the fix taken out.
+Questions about tables, and a replacement after such a restart, were not tried.

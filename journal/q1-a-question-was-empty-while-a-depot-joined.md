@@ -11,3 +11,6 @@
 **The test.** Both cases of `QuestionsWhileJoiningTest` fail without the fix.
 
 **What it cost.** Nothing.
+
+**Tried by a tester.** Four callers kept asking with no `through` on real processes, while two depots joined with replicas that were paused again and again, and each twin restarted. One stream had ended, and one depot had left.
+All 780 questions that finished had the right rows and a `through` that was high enough. Both tests fail with the fix taken out.
