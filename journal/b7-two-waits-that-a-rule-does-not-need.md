@@ -1,6 +1,6 @@
 # B7: waits that a rule does not need
 
-They delayed answers and never changed them. Two are fixed, one cannot be fixed by closes alone, and the fix of one would lose answers. `NeedlessWaitsTest` has all four.
+They delayed answers and never changed them. Three are fixed, and one cannot be fixed by closes alone. `NeedlessWaitsTest` has all four.
 
 ## A table that does not list every depot
 
@@ -35,12 +35,25 @@ It would not help to put the news in two logs. A rule can exclude any set of dep
 What is left is to wait for the catalog in place of d001: a twin would have it record that nobody may join below a time. That is a write to the catalog for each close, and a new kind of need in all that nodes store, send and show.
 We did not build it, and the test stays marked `@KnownBug`. A table of the other depots avoids the wait.
 
-## `hop` waits up to one step too long
+## `hop` waited up to one step too long
 
-With `on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 1h, 10m)`, a count of `on(_, w)` comes ten minutes after its window has ended. The analysis takes the last value of `range(0, 1h, 10m)` to be just under an hour.
+**Found by** the promise check, in its `unusual` scenarios.
 
-We ended that range at its last value, and the test passed. But rows then have earlier stamps than in a plan that is stored already. We resumed such a plan from a progress between the two stamps, and a count was lost: the old plan had not given it, and the new one took it for given.
-A replacement would lose it in the same way. A safe fix must tell which rules of inference each stored run was planned by, and hand rows over between them. A delay is the lesser fault, so we took the change back, and the test is marked `@KnownBug`.
+**How it showed.** With `on(p, w) :- scan{parcel: p, at: t}, w = hop(t, 1h, 10m)`, a count of `on(_, w)` came ten minutes after its window had ended.
+
+**Cause.** The analysis took the last value of `range(0, 1h, 10m)` to be just under an hour.
+
+**A first attempt.** We ended that range at its last value, and the test passed. But rows then have earlier stamps than in a plan that is stored already. We resumed such a plan from a progress between the two stamps, and a count was lost: the old plan had not given it, and the new one took it for given. So we took that change back.
+
+**Fix.** A range whose step and length are constants now ends at its last value, unless an earlier build planned the program with such a range (`RangeEnds`).
+A plan that goes by last values has the field `lastValues`, and so has every later plan of its program. `ProgramRangeEnds` reads the field before a resume, a replacement, a new table or a `why`.
+In doubt it chooses the later stamps, so a run that lost the field would wait longer and lose no row. An old tally node cannot read the field, and plans that program again in its own way.
+If a salvaged catalog has only a plan's digest, the program is compiled to see whether that digest has the field. The promise check found that case in our first draft.
+
+**Tests.** `NeedlessWaitsTest`, `SlidingWindowStampsTest`, `ComputedWaitsTest`, `EarlierBuildsTest` and two mutants. The promise check's model had been given the late stamp, so that it reported only the wait. It now has the end of the window, which demands each row sooner.
+
+**Cost.** A program that an earlier build planned with `hop`, or with any `range` that has a step, keeps the longer wait in all its versions, until it is deleted and added again. So does one that is added while an old tally node runs, and that one starts again once.
+A rule whose sliding window ends just before its tick would now be refused, since it would not wait for that tick. Its program is analyzed with the longer waits instead, as before.
 
 ## Attempts to break it
 
@@ -63,5 +76,3 @@ After the fix, the same upgrade gave the right counts. These found nothing more:
 - About 1,000 simulated fleets with several random programs each. In most a depot joined on the way, and in all a stream and a table gained a column.
 
 Depots that leave or are written off, and tables that are replaced, were only read for: a whole table takes the same path there as any other group.
-
-For `hop`, a program could keep the longer stamps if it was deployed before the change, and get the shorter wait otherwise. Each later run and version of it would have to carry that mark, and a run that lost it would lose rows. We did not build that.

@@ -7,7 +7,7 @@ Someone who wrote none of the product's code ran these, three fleets at a time, 
 | finding | state |
 | --- | --- |
 | After a depot has left and a stream is added, a question with no `through` is done without its answers (Q1) | [fixed since](q1-a-question-was-done-without-its-answers.md) |
-| A count over `hop` windows waits up to a step too long (B7) | [open](b7-two-waits-that-a-rule-does-not-need.md). Every run of the two `unusual` scenarios fails on it |
+| A count over `hop` windows waits up to a step too long (B7) | [fixed since](b7-two-waits-that-a-rule-does-not-need.md). Every run of the two `unusual` scenarios failed on it |
 | `!{ hub(d, _), … }` waited for depots that the table does not list (B7) | [fixed](b7-two-waits-that-a-rule-does-not-need.md) |
 | A replacement took effect after a 503 that did not say that it may have (V4) | [fixed](v4-a-call-cut-short-did-not-say-so.md) |
 | A new fleet with a retention refused programs that read everything (R2) | [fixed](r2-a-new-fleet-refused-programs-for-expired-facts.md) |

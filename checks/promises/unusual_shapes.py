@@ -109,10 +109,9 @@ def next_scan(given, k):
          "on(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = hop(t, $Kms, 1s).\n"
          "out(d, w, n) :- on(_, d, w), n = count : { on(_, d, w) }.", BUCKETS)
 def sliding_count(given, k):
-    """The need is the least one, and the fleet waits up to a step longer (B7). A `progress` covers a row by the close that it waited for, so the stamp has that step."""
     parcels = defaultdict(set)
     for s in given.scan:
         for window in range(bucket(s.at, 1000), s.at - k, -1000):
             parcels[s.depot, window].add(s.parcel)
     for (d, w), found in parcels.items():
-        yield Derivation((d, w, len(found)), w + k + 998, (("scan", w + k - 1, frozenset([d])),))
+        yield Derivation((d, w, len(found)), w + k - 1, (("scan", w + k - 1, frozenset([d])),))

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.need.Strata;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Literal;
@@ -47,6 +48,16 @@ public final class Analyzer {
   }
 
   public static Result<Analysis> analyze(Program program) {
+    Result<Analysis> result = analyzeOrRewrite(program);
+    if (result.value().isPresent() || !RangeEnds.matterTo(program)) {
+      return result;
+    }
+    // A rule may need the longer wait, if its window ends just before its tick.
+    Result<Analysis> retried = analyzeOrRewrite(RangeEnds.endingAtLimits(program));
+    return retried.value().isPresent() ? retried : result;
+  }
+
+  private static Result<Analysis> analyzeOrRewrite(Program program) {
     var asWritten = new Analyzer(program);
     Result<Analysis> result = asWritten.run(true);
     if (result.value().isPresent()) {

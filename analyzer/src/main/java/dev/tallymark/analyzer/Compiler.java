@@ -13,6 +13,7 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
@@ -99,7 +100,19 @@ public final class Compiler {
       IntFunction<Schema> revisions) {
     return Language.check(schema, source)
         .then(program -> analyzeRun(program, startPoint, revisions))
-        .then(run -> plan(run, layout, run.startPoint));
+        .then(run -> planToStore(run, layout));
+  }
+
+  /** The program's later runs are planned by what this plan says of its {@link RangeEnds}. */
+  private static Result<Compiled> planToStore(Run run, Layout layout) {
+    return plan(run, layout, run.startPoint)
+        .then(
+            made ->
+                Result.of(
+                    RangeEnds.mustBeStated(run.analysis.program())
+                        ? new Compiled(made.analysis, made.plan.withLastValues(), made.lookBack)
+                        : made,
+                    List.of()));
   }
 
   private static Result<Run> analyzeRun(
@@ -184,7 +197,7 @@ public final class Compiler {
                     startPoint.scope().predecessors().isEmpty()
                         ? Result.of(new Run(analysis, analysis, startPoint), List.of())
                         : analyzeRun(checked.orElseThrow(), startPoint, revisions))
-            .then(run -> plan(run, layout, run.startPoint));
+            .then(run -> planToStore(run, layout));
     return new Result<>(
         result
             .value()

@@ -136,7 +136,8 @@ public final class Planner {
             .map(Relation::name)
             .toList(),
         ticks,
-        dependsOnEmptyGroups(stages, ticks));
+        dependsOnEmptyGroups(stages, ticks),
+        false);
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Programs whose waits were once derived too short. A weight of 0 leaves a quotient undefined. */
@@ -80,6 +81,36 @@ class ComputedWaitsTest {
         near(p, t, n - 1) :- near(p, t, n), n > -3, n < 5.
         out(p, t) :- scan{parcel: p, at: t}, !near(p, t, 0).
         """);
+  }
+
+  /** The judge reports an answer that comes before a fact which would have changed it. */
+  @Test
+  void aRangeWithAStepIsAwaitedThroughItsLastValue() {
+    for (String range :
+        List.of(
+            "0, 6, 2",
+            "0, 7, 3",
+            "0, 1, 4",
+            "-3, 4, 2",
+            "6, 0, -2",
+            "7, -1, -3",
+            "3, 3, 2",
+            "0, 4, -1",
+            "n, n + 5, 2",
+            "n + 5, n, -2",
+            "0, n, 2")) {
+      for (String sign : List.of("+", "-")) {
+        judge(
+            """
+            .decl on(p: symbol, w: time)
+            on(p, t %s k) :- scan{parcel: p, at: t, weight: n}, n > -4, n < 4, k = range(%s).
+            out(p, t) :- move{parcel: p, at: t}, count : { on(_, t) } = 0.
+            out(p, t) :- move{parcel: p, at: t}, count : { on(_, t) } = 2.
+            """
+                .formatted(sign, range),
+            8);
+      }
+    }
   }
 
   private static void judge(String rules) {

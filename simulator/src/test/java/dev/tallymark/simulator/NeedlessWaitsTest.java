@@ -227,7 +227,6 @@ class NeedlessWaitsTest {
   }
 
   @Test
-  @KnownBug("at the end of the window")
   void theRowsOfASlidingWindowAreCountedWhenItEnds() {
     Deployment program =
         fleet.deploy(

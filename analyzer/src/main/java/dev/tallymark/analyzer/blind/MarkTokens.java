@@ -97,7 +97,8 @@ final class MarkTokens {
         List.copyOf(outputs),
         plan.streams(),
         plan.ticks(),
-        plan.emptyGroups());
+        plan.emptyGroups(),
+        plan.lastValues());
   }
 
   private static Table marked(Table table, BlindedColumns columns) {

@@ -156,11 +156,13 @@ final class Context {
             .map(step -> Linear.of(ranges.exact(step)))
             .map(step -> step.isConstant() ? step.constant() : 0)
             .orElseGet(() -> -Order.excess(from, to));
-    if (direction > 0) {
+    if (RangeEnds.spanOf(range, from, to).orElse(null) instanceof Long span) {
+      atMost(from, Math.min(span, 0), value);
+      atMost(value, -Math.max(span, 0), from);
+    } else if (direction > 0) {
       atMost(from, 0, value);
       atMost(value, 1, to);
     } else {
-
       atMost(Linear.of(new Term.Call(Functor.MIN, ends, range.value().type())), 0, value);
       atMost(value, 0, Linear.of(new Term.Call(Functor.MAX, ends, range.value().type())));
     }

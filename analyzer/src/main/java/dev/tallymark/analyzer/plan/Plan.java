@@ -14,6 +14,8 @@ import java.util.List;
  * @param ticks whether it reads a tick
  * @param emptyGroups whether its stages must agree on what follows from a wait that names no depot.
  *     Earlier builds take that otherwise. They do not know this field, so they do not run the plan.
+ * @param lastValues whether its program's waits go by the last value of each range with a step.
+ *     Earlier builds do not run such a plan either, since their next run would have later stamps.
  */
 public record Plan(
     Schema schema,
@@ -21,7 +23,8 @@ public record Plan(
     List<Relation> outputs,
     List<String> streams,
     boolean ticks,
-    boolean emptyGroups) {
+    boolean emptyGroups,
+    boolean lastValues) {
 
   public Plan(
       Schema schema,
@@ -29,12 +32,16 @@ public record Plan(
       List<Relation> outputs,
       List<String> streams,
       boolean ticks) {
-    this(schema, stages, outputs, streams, ticks, false);
+    this(schema, stages, outputs, streams, ticks, false, false);
   }
 
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
-    return new Plan(schema, otherStages, outputs, streams, ticks, emptyGroups);
+    return new Plan(schema, otherStages, outputs, streams, ticks, emptyGroups, lastValues);
+  }
+
+  public Plan withLastValues() {
+    return new Plan(schema, stages, outputs, streams, ticks, emptyGroups, true);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -55,10 +56,29 @@ class EarlierBuildsTest {
     assertThat(isReadByAnEarlierBuild(IDLE.formatted("d = \"d000\","))).isTrue();
   }
 
+  /** Its next run of the program would stamp the counts later, and so give some of them twice. */
+  @Test
+  void norOneThatEndsASlidingWindowAtItsLastStep() {
+    String rules =
+        """
+        .decl on(parcel: symbol, start: time)
+        on(p, w) :- scan{parcel: p, at: t}, w = %s.
+        .decl busy(start: time, parcels: number) .output busy
+        busy(w, n) :- on(_, w), n = count : { on(_, w) }.
+        """;
+    assertThat(isReadByAnEarlierBuild(rules.formatted("hop(t, 2h, 1h)"))).isFalse();
+    assertThat(isReadByAnEarlierBuild(rules.formatted("bucket(t, 1h)"))).isTrue();
+  }
+
   private static boolean isReadByAnEarlierBuild(String rules) {
     Plan plan =
-        Compiler.compile(Analyzed.SCHEMA, new Source("rules", rules), new Layout.Fleet(2))
-            .orElseThrow();
+        Compiler.compile(
+                Analyzed.SCHEMA,
+                new Source("rules", rules),
+                new Layout.Fleet(2),
+                StartPoint.BEGINNING)
+            .orElseThrow()
+            .plan();
     var in = new In(PlanCodec.encode(plan));
     assertThat(in.natural()).isEqualTo(PlanCodec.VERSION);
     try {

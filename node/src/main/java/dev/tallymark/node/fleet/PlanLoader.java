@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.EarlierPlanners;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
@@ -60,10 +61,25 @@ final class PlanLoader {
     }
     // A catalog that was salvaged from the depots has digests alone, but the planner may be the
     // same.
-    CompiledProgram compiled = again.value().get();
-    return stored.equals(Optional.of(compiled.plan()))
-        ? runnable(compiled.plan().decode(genesis.schema()).orElseThrow(), program.outline().get())
-        : unusable(Planned.Unusable.OTHER_VERSION, again.value());
+    return again
+        .value()
+        .map(CompiledProgram::plan)
+        .filter(this::isStored)
+        .or(this::storedPlanByLastValues)
+        .map(own -> runnable(own.decode(genesis.schema()).orElseThrow(), program.outline().get()))
+        .orElseGet(() -> unusable(Planned.Unusable.OTHER_VERSION, again.value()));
+  }
+
+  /** The whole of the stored plan, if this build makes just that when it goes by last values. */
+  Optional<StoredPlan> storedPlanByLastValues() {
+    return compile(program.startPoint(), layout, RangeEnds.AT_LAST_VALUE_AS_BEFORE)
+        .value()
+        .map(CompiledProgram::plan)
+        .filter(this::isStored);
+  }
+
+  private boolean isStored(StoredPlan plan) {
+    return program.options().plan().equals(Optional.of(plan));
   }
 
   /** Only tests and benchmarks, whose nodes are all of one build, add a program as bare source. */
@@ -77,13 +93,20 @@ final class PlanLoader {
   }
 
   private Result<CompiledProgram> compile(StartPoint startPoint, Layout.Fleet placed) {
+    return compile(startPoint, placed, ProgramRangeEnds.of(program, allRevisions));
+  }
+
+  private Result<CompiledProgram> compile(
+      StartPoint startPoint, Layout.Fleet placed, RangeEnds ends) {
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
-                  CompiledProgram.compile(
-                      allRevisions, program.schemaRevision(), placed, source, startPoint));
+                  ends.during(
+                      () ->
+                          CompiledProgram.compile(
+                              allRevisions, program.schemaRevision(), placed, source, startPoint)));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());
@@ -139,9 +162,11 @@ final class PlanLoader {
   }
 
   private boolean holds(Function<Program, Result<Boolean>> test) {
+    RangeEnds ends = ProgramRangeEnds.of(program, allRevisions);
     try {
       return new CompileBudget(3L * CompileBudget.STEPS, () -> {})
-          .limit(source, () -> Language.check(genesis.schema(), source).then(test))
+          .limit(
+              source, () -> ends.during(() -> Language.check(genesis.schema(), source).then(test)))
           .value()
           .orElse(false);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {

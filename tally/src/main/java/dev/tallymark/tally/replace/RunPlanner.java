@@ -11,6 +11,7 @@ import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.SchemaGrowth;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -25,6 +26,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableBounds;
@@ -73,7 +75,7 @@ final class RunPlanner {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
-  private record Text(String source, int schemaRevision) {}
+  private record Text(String source, int schemaRevision, RangeEnds ends) {}
 
   /** {@code reads} are the static relations that its answers depend on. */
   private record Traits(Set<String> reads, List<Relation> outputs, boolean exactStamps) {}
@@ -139,7 +141,7 @@ final class RunPlanner {
           "%d versions of it would run at once, and %d may. Give a later `start`"
               .formatted(owing.size(), MAX_RUNS));
     }
-    return planRuns(program, timeline, owing, running, start, fleet);
+    return asBefore(program, () -> planRuns(program, timeline, owing, running, start, fleet));
   }
 
   /**
@@ -159,11 +161,21 @@ final class RunPlanner {
         chosen.add(period);
       }
     }
-    return planRuns(program, timeline, chosen, running, start, fleet);
+    return asBefore(program, () -> planRuns(program, timeline, chosen, running, start, fleet));
+  }
+
+  /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
+  private <T> T asBefore(Deployment program, Supplier<T> passes) {
+    return ProgramRangeEnds.of(program, genesis).during(passes);
   }
 
   /** Why the program cannot have this next version, if that could give an expired answer again. */
   Optional<Failure> repeatsExpiredAnswers(
+      Deployment program, ProgramVersion next, long expiredThrough) {
+    return asBefore(program, () -> findRepeat(program, next, expiredThrough));
+  }
+
+  private Optional<Failure> findRepeat(
       Deployment program, ProgramVersion next, long expiredThrough) {
     long start = program.requestedStart().start();
     var judged = new HashSet<>(Set.of(next.source()));
@@ -229,6 +241,10 @@ final class RunPlanner {
    * time.
    */
   long lastWait(Deployment program, long newest, Revisions revisions) {
+    return asBefore(program, () -> lastWaitOfAnyVersion(program, newest, revisions));
+  }
+
+  private long lastWaitOfAnyVersion(Deployment program, long newest, Revisions revisions) {
     long last = newest;
     for (ProgramVersion version : program.fullHistory(revisions)) {
       last =
@@ -410,7 +426,7 @@ final class RunPlanner {
   }
 
   private Optional<Traits> traitsOf(ProgramVersion version) {
-    var text = new Text(version.source(), version.schemaRevision());
+    var text = new Text(version.source(), version.schemaRevision(), RangeEnds.current());
     if (traits.get(text) instanceof Optional<Traits> known) {
       return known;
     }

@@ -2,6 +2,7 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -9,6 +10,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
@@ -26,15 +28,25 @@ import java.util.function.Supplier;
  * Runs the probes for one program on the fleet.
  *
  * @param facts the {@code since} and the static tables that the program sees
+ * @param ends makes the probes stamp a row as the program does
  */
 record Probes(
-    Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
+    Caller caller,
+    Deployment program,
+    Source source,
+    StartPoint facts,
+    HiddenValues hidden,
+    RangeEnds ends) {
+  Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
+    this(caller, program, source, facts, hidden, ProgramRangeEnds.of(program, caller.genesis()));
+  }
+
   /** {@code logs} is empty if the probe was ended before it was complete. */
   record Outcome(ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered) {}
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
-    return caller.compute(source, () -> Result.of(work.get(), List.of()));
+    return caller.compute(source, () -> Result.of(ends.during(work), List.of()));
   }
 
   /**
@@ -44,7 +56,9 @@ record Probes(
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
     return run(
-        caller.accept(source, layout -> QuestionPlan.of(probe, layout, facts, expiredThrough)),
+        caller.accept(
+            source,
+            layout -> ends.during(() -> QuestionPlan.of(probe, layout, facts, expiredThrough))),
         enough);
   }
 
@@ -52,7 +66,10 @@ record Probes(
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
     return run(
         caller.accept(
-            source, layout -> QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)),
+            source,
+            layout ->
+                ends.during(
+                    () -> QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough))),
         enough);
   }
 
