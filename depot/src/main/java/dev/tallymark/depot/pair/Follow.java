@@ -25,9 +25,9 @@ final class Follow extends Session {
   private long durable;
   private long probe;
 
-  Follow(Self self, String peer, Message.Invitation invitation, Runnable onAdopted) {
+  Follow(Self self, String peer, Message.Hello hello, Runnable onAdopted) {
     super(self, peer, Self.freshName(self.host));
-    this.invitation = invitation;
+    invitation = hello.invitation();
     this.onAdopted = onAdopted;
     state =
         new Message.State(
@@ -37,7 +37,8 @@ final class Follow extends Session {
             self.claim(),
             self.oldCopies.lacking(),
             self.isRestored(),
-            self.hasJustStarted());
+            self.hasJustStarted(),
+            hello.end().filter(self::goesFurtherThan).isPresent());
   }
 
   Message.Invitation invitation() {
@@ -76,6 +77,9 @@ final class Follow extends Session {
   }
 
   private void adopt(Claim claim) {
+    if (!claim.registered() && self.site().log().isEmpty() && self.hasHadALog()) {
+      return; // an owner of an earlier build does not heed the beats that say so
+    }
     self.belongTo(claim.log(), claim.registered());
     catchUp =
         new CatchUp(

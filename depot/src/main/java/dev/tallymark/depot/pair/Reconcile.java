@@ -7,7 +7,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.seal.Invariant;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconcile extends Session {
   static final String NO_LOG = "neither member has the depot's log";
+
+  /** A new site must be able to start while a spare is down. */
+  private static final long SPARE_PATIENCE_MILLIS = 2_000;
 
   interface Listener {
     void reconciled(Reconcile session);
@@ -38,17 +41,19 @@ final class Reconcile extends Session {
   }
 
   private final Message.Invitation invitation;
-  private final LongSupplier knownCommitted;
+  private final Peers peers;
   private final Listener listener;
+  private final long began;
   private Phase phase = Phase.GREETING;
   private long term;
   private @Nullable CatchUp catchUp;
   private @Nullable RestoreCheck restoreCheck;
 
-  Reconcile(Self self, String peer, LongSupplier knownCommitted, Listener listener) {
+  Reconcile(Self self, String peer, Peers peers, Listener listener) {
     super(self, peer, Message.NO_SESSION);
-    this.knownCommitted = knownCommitted;
+    this.peers = peers;
     this.listener = listener;
+    began = self.host.clock().steadyMillis();
     invitation = self.nextInvitation();
   }
 
@@ -62,12 +67,18 @@ final class Reconcile extends Session {
   }
 
   void start() {
-    repeat(Phase.GREETING, new Message.Hello(invitation, self.pair(), self.oldCopies.required()));
+    repeat(
+        Phase.GREETING,
+        new Message.Hello(
+            invitation, self.pair(), self.oldCopies.required(), Optional.of(self.log.end())));
   }
 
   void receive(Message.State state) {
     if (phase != Phase.GREETING || !state.invitation().equals(invitation)) {
       return;
+    }
+    if (!recruits() && awaitsWordOfEarlierLog(state)) {
+      return; // the next hello brings the state again
     }
     name = state.session();
     phase = Phase.PREPARING;
@@ -94,13 +105,19 @@ final class Reconcile extends Session {
     OptionalLong registered = self.site().log();
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
-    boolean theirsIsBest = Claim.STRENGTH.compare(theirs, mine) > 0;
+    boolean theirsIsStronger = Claim.STRENGTH.compare(theirs, mine) > 0;
+    // Terms go back if a site goes on from old disks. So a copy that has all of the other, and
+    // more, is taken whatever its term. At worst, calls whose outcome was unknown take effect.
+    boolean theirsIsBest =
+        theirsIsStronger
+            ? !(areWholeCopies(mine, theirs) && self.goesFurtherThan(theirs.end()))
+            : areWholeCopies(mine, theirs) && state.goesFurther();
     Claim best = theirsIsBest ? theirs : mine;
     if (registered.isPresent() && best.log() != registered.getAsLong()) {
       listener.lost(NO_LOG);
       return;
     }
-    if (best.log() == Log.UNNAMED && hasHadALog()) {
+    if (!best.registered() && (self.hasHadALog() || peers.anyHadLog())) {
       // The catalog may have been lost with the stores, and would then register an empty log.
       listener.lost(NO_LOG);
       return;
@@ -111,14 +128,13 @@ final class Reconcile extends Session {
       listener.lost(OldCopyGuard.REASON);
       return;
     }
-    if ((best.registered() && best.synced() == 0)
-        || best.end().position() < knownCommitted.getAsLong()) {
+    if ((best.registered() && best.synced() == 0) || best.end().position() < peers.committed()) {
       listener.lost("neither member has all of the depot's log");
       return;
     }
     // A member that was not restored vouches for a copy that is no stronger than its own.
     boolean vouchedFor =
-        (!self.isRestored() && !theirsIsBest)
+        (!self.isRestored() && !theirsIsStronger)
             || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0);
     if (!vouchedFor) {
       self.markRestored(true);
@@ -145,11 +161,19 @@ final class Reconcile extends Session {
     catchUp.proceed();
   }
 
-  /** Whether a store that was set aside here shows that this depot is not a new one. */
-  private boolean hasHadALog() {
-    return self.host.disk().damagedStores().stream()
-        .flatMap(store -> store.readable(Standing.KEY).stream())
-        .anyMatch(saved -> Standing.decode(saved).registered());
+  private static boolean areWholeCopies(Claim one, Claim other) {
+    return one.log() == other.log()
+        && Stream.of(one, other).allMatch(claim -> claim.registered() && claim.synced() > 0);
+  }
+
+  /** Before a log is begun, each node of the site may say that there has been one. */
+  private boolean awaitsWordOfEarlierLog(Message.State state) {
+    boolean seemsNew =
+        self.site().log().isEmpty() && !self.standing().registered() && !state.claim().registered();
+    boolean waitsForSpares = self.host.clock().steadyMillis() - began < SPARE_PATIENCE_MILLIS;
+    return seemsNew
+        && peers.all().stream()
+            .anyMatch(node -> !node.answered && (waitsForSpares || node.name.equals(peer)));
   }
 
   private void checkLog(boolean restored) {
@@ -158,18 +182,38 @@ final class Reconcile extends Session {
             this,
             restored,
             lacking -> {
-              restoreCheck = null;
-              if (lacking.isEmpty()) {
-                offer();
-              } else {
+              if (lacking.isPresent()) {
                 self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog
                 listener.lost(OldCopyGuard.REASON);
+              } else if (restored) {
+                offerInANewEpoch();
+              } else {
+                offer();
               }
             });
     restoreCheck.ask();
   }
 
+  /**
+   * A restored log has forgotten the terms since its backup. An old disk may still have one of
+   * them, and would then outweigh all that is committed from now on. The terms of a new epoch are
+   * above those. It ends this session, and the next one offers the log.
+   */
+  private void offerInANewEpoch() {
+    self.restoreConfirmed();
+    if (self.isPastForgottenTerms()) {
+      offer();
+      return;
+    }
+    // The catalog may have lost epochs too, and takes only the next one.
+    long epoch = Math.min(self.site().epoch(), self.pair().epoch());
+    self.catalog.propose(
+        new Change.ChangePair(self.depot, epoch, self.name(), peer),
+        _ -> after(RESEND_MILLIS, this::offerInANewEpoch));
+  }
+
   private void offer() {
+    restoreCheck = null;
     phase = Phase.OFFERING;
     var claim = new Claim(self.log.name(), self.standing().registered(), term, self.log.end());
     repeat(Phase.OFFERING, new Message.Adopt(name, claim));

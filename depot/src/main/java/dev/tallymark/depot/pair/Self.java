@@ -3,12 +3,15 @@ package dev.tallymark.depot.pair;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +41,7 @@ final class Self {
   private boolean justStarted = true;
   private long createdLog = Log.UNNAMED;
   private long ledgerDue = Long.MAX_VALUE;
+  private long lastForgottenEpoch = Long.MAX_VALUE;
 
   Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
     this.lacksLedger = lacksLedger;
@@ -89,6 +93,20 @@ final class Self {
     return new Claim(log.name(), standing.registered(), standing.synced(), log.end());
   }
 
+  /** Whether its log has all of a copy that ends at this point, and more. */
+  boolean goesFurtherThan(Point end) {
+    return log.length() > end.position() && log.passesThrough(end);
+  }
+
+  /** The catalog is fresh, so the terms that a restored log has forgotten are of no later epoch. */
+  void restoreConfirmed() {
+    lastForgottenEpoch = Math.min(lastForgottenEpoch, Math.max(pair().epoch(), site().epoch()));
+  }
+
+  boolean isPastForgottenTerms() {
+    return pair().epoch() > lastForgottenEpoch;
+  }
+
   Message.Invitation nextInvitation() {
     return new Message.Invitation(incarnation, ++attempts);
   }
@@ -105,6 +123,20 @@ final class Self {
     return justStarted;
   }
 
+  /**
+   * Whether its disk shows that this depot is not a new one. A store that was set aside does,
+   * unless it is certain to have had no registered log.
+   */
+  boolean hasHadALog() {
+    return standing.registered()
+        || host.disk().damagedStores().stream().anyMatch(Self::mayHaveHadALog);
+  }
+
+  private static boolean mayHaveHadALog(DamagedStore store) {
+    List<byte[]> saved = store.latest(Standing.KEY);
+    return saved.isEmpty() || saved.stream().map(Standing::decode).anyMatch(Standing::registered);
+  }
+
   /** Gives a name to a new log. */
   long createLog() {
     createdLog = freshName(host);
@@ -119,6 +151,7 @@ final class Self {
   /** Members that do not know their log to be registered meet again, before they take any call. */
   void reconciled() {
     justStarted &= !standing.registered();
+    lastForgottenEpoch = Long.MAX_VALUE;
   }
 
   /** Whether it has no entry, and does not know that its depot may write one. */
