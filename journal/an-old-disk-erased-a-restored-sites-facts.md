@@ -10,7 +10,7 @@
 - A pair that goes on from a restored log first has the catalog start a new epoch. Its terms are above all earlier ones.
 - A whole copy that has all of the other, and more, is taken whatever its term. That covers machines that were rolled back with no mark of a restore, and sites that an earlier build restored. The extra entries were either committed, or are calls whose outcome was unknown.
 
-**The test.** All eight cases of `OldDiskAfterRestoreTest` fail without the fix, and each part has a mutant.
+**The test.** The cases of `OldDiskAfterRestoreTest` fail without the fix, and each part has a mutant.
 
 **What it cost.** A restore makes one change to the catalog, and asks the twins twice. `Hello` and `State` each have one more field at their end, which earlier builds ignore. Beside such a build, an owner does not learn that its replica's copy goes further.
 

@@ -10,6 +10,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +46,17 @@ class OldDiskAfterRestoreTest {
     site("d000").forEach(member -> fleet.member(member).start());
 
     assertThatLaterFactsSurvive(node, asBackup ? asRestored(old) : old);
+  }
+
+  /** A mutant can name only a test with no parameters. */
+  @Test
+  void aRestoredLogGoesOnInANewEpoch() {
+    aDiskWithAnEntryThatWasLostDoesNotReplaceThePartnersLog("d000-b", false);
+  }
+
+  @Test
+  void theCopyThatGoesFurtherIsTaken() {
+    norDoesOneAfterBothMachinesWereRolledBackAndLostNothing("d000-a", false);
   }
 
   /** Each restart raises the term, and adds nothing to the log. */

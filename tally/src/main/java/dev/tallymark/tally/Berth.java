@@ -60,6 +60,7 @@ final class Berth {
   private final Consumer<Change> propose;
   private final Consumer<Deployment> resume;
   private final Consumer<List<String>> maySettle;
+  private final Consumer<Lacks.Lasting> proveNeedless;
   private final TwinStore store;
   private final Search search;
   private final Patience patience;
@@ -75,6 +76,7 @@ final class Berth {
   private boolean placed;
   private @Nullable Twin twin;
   private @Nullable Fetch fetch;
+  private @Nullable TurnToGoBack goingBack;
 
   /** It started from nothing, and a copy may yet save it from reading the depots' logs again. */
   private boolean hasty;
@@ -96,7 +98,8 @@ final class Berth {
       BiFunction<Fleet, TwinStore, Twin> start,
       Consumer<Change> propose,
       Consumer<Deployment> resume,
-      Consumer<List<String>> maySettle) {
+      Consumer<List<String>> maySettle,
+      Consumer<Lacks.Lasting> proveNeedless) {
     this.host = host;
     this.shard = shard;
     this.fleet = fleet;
@@ -104,6 +107,7 @@ final class Berth {
     this.propose = propose;
     this.resume = resume;
     this.maySettle = maySettle;
+    this.proveNeedless = proveNeedless;
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
     patience = new Patience(host.clock());
@@ -151,12 +155,16 @@ final class Berth {
                   fleet.version(),
                   isGood(),
                   store.holdings().orElse(new byte[0]),
-                  twin != null && !twin.refusesSomebody())
+                  twin != null && !twin.refusesSomebody(),
+                  goingBack != null && goingBack.isClaimed())
               .send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
         election.heard(from, offer);
         repair.heard(from, offer);
+        if (goingBack != null && goingBack.heard(from, offer)) {
+          goBackFor(goingBack.programs());
+        }
         if (search.heard(from, offer) && placed && fetch == null) {
           consider(from, offer);
         }
@@ -244,6 +252,7 @@ final class Berth {
     if (hasty || lacks.any()) {
       search.ask(fleet.tallies());
     }
+    lacks.lasting(host.clock().steadyMillis()).ifPresent(proveNeedless);
     Losses.cures(fleet, lacks.lost()).forEach(propose);
     repair.look(
         running.isSettled() ? running.suspendedAlone() : List.of(),
@@ -255,16 +264,30 @@ final class Berth {
       Losses.cures(fleet, overdue).forEach(propose);
       Losses.partlyExpired(fleet, overdue).forEach(resume);
     }
-    if (!overdue.isEmpty() && running.mayGoBack()) {
-      goBackFor(running.keptInCheckpoint().stream().filter(overdue::contains).toList());
+    List<Long> kept = running.keptInCheckpoint();
+    List<Long> wanted = kept.stream().filter(overdue::contains).toList();
+    if (!wanted.isEmpty()) {
+      goingBack =
+          new TurnToGoBack(host, shard, wanted, Holdings.decode(store.holdings().orElseThrow()));
+    }
+    if (goingBack != null && goingBack.programs().stream().anyMatch(kept::contains)) {
+      goingBack.ask(twins());
+    } else {
+      goingBack = null;
     }
   }
 
-  /** Starts the twin again from its own checkpoint, which still has these programs. */
-  private void goBackFor(List<Long> programs) {
-    if (!store.isLent() && liftVerdicts(programs)) {
+  /** Starts the twin again from its kept checkpoint, which still has these programs. */
+  private void goBackFor(List<Long> wanted) {
+    goingBack = null;
+    if (twin == null || !twin.mayGoBack() || store.isLent() || repair.fetch().isPresent()) {
+      return;
+    }
+    List<Long> programs = twin.keptInCheckpoint().stream().filter(wanted::contains).toList();
+    if (liftVerdicts(programs)) {
       LOG.warn("{} goes back to its checkpoint, to run {} again", shard, programs);
       stop();
+      store.installKept();
       start();
     }
   }
@@ -394,6 +417,7 @@ final class Berth {
     }
     twin = null;
     fetch = null;
+    goingBack = null;
     hasty = false;
     unreadable = false;
     wasGood = false;

@@ -36,7 +36,6 @@ import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
-import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +137,9 @@ public final class Twin {
 
   private boolean congested;
 
+  /** The disk had no room to keep a copy of the last checkpoint. */
+  private boolean couldNotKeep;
+
   /** Throws {@link Blob.Unreadable} if this build cannot read the checkpoint. */
   public Twin(
       Host host,
@@ -218,7 +220,7 @@ public final class Twin {
               place,
               fleet.shards().size(),
               restored.map(Checkpoints.Restored::sent));
-      fence = new WriteOffFence(host, place, frontier, new Fencing());
+      fence = new WriteOffFence(host, place, frontier, store, new Fencing());
       notary =
           new Notary(
               frontier,
@@ -301,7 +303,11 @@ public final class Twin {
 
   /** Whether it counts as one of its shard's two copies. */
   public boolean isGood() {
-    return savings.isGood() && !lacks.any() && suspendedAlone().isEmpty() && fence.isSettled();
+    return savings.isGood()
+        && !lacks.any()
+        && suspendedAlone().isEmpty()
+        && fence.isSettled()
+        && !store.mayHaveKept();
   }
 
   /**
@@ -321,22 +327,32 @@ public final class Twin {
   }
 
   /**
-   * Those of them that its last checkpoint still has, and that the depots might not give again. It
-   * makes no new checkpoint meanwhile, so that it can go back to that one if the other twin cannot
-   * be copied. Its senders keep all that has come since, for it does not vouch (I8).
+   * Those of them that the depots might not give again, and that a kept copy of an earlier
+   * checkpoint has. It can go back to that if the other twin cannot be copied. Its senders keep all
+   * that has come since, for it does not vouch (I8).
    */
   public List<Long> keptInCheckpoint() {
+    return store.kept().map(kept -> worthKeeping(kept.programs()::contains)).orElse(List.of());
+  }
+
+  private List<Long> worthKeeping(LongPredicate saved) {
     return fleet.isReplayable() || !fence.isSettled() || diskRoom.isShort()
         ? List.of()
-        : suspendedAlone().stream().filter(savings::hasSaved).toList();
+        : suspendedAlone().stream().filter(saved::test).toList();
+  }
+
+  private void dropKeptIfNeedless() {
+    if (store.kept().isPresent() && keptInCheckpoint().isEmpty()) {
+      store.dropKept();
+    }
   }
 
   /**
-   * Whether it could get again all that it would forget by going back to its last checkpoint. A
+   * Whether it could get again all that it would forget by going back to its kept checkpoint. A
    * depot that is silent may have been destroyed, and then only the twins have what it sent.
    */
   public boolean mayGoBack() {
-    return frontier.status().couldRepeatUnsaved();
+    return store.kept().filter(frontier.status()::couldRepeatAllSince).isPresent();
   }
 
   /** False while a write-off has not chosen this twin's state. */
@@ -363,15 +379,25 @@ public final class Twin {
                     .toList());
   }
 
-  /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */
-  public Optional<List<Place>> check(DrainCheck check) {
+  /**
+   * Empty unless its outboxes now have all that the check asks for.
+   *
+   * @param mayHold whether they may lack answers that it holds back, if it says how late those are
+   */
+  public Optional<DrainCheck.Met> check(DrainCheck check, boolean mayHold) {
     boolean met = check.isMetBy(frontier, inbox, evaluations);
     if (!leaving.isEmpty() || !evaluations.areAtRest()) {
       turn.within(0);
     }
-    return met && leaving.isEmpty() && !notary.limits().containsKey(check.program())
-        ? Optional.of(outboxes.all().map(Outbox::sealEnd).toList())
-        : Optional.empty();
+    if (!met || !leaving.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean holds = notary.limits().containsKey(check.program());
+    OptionalLong held =
+        holds && mayHold ? notary.latestHeld(check.program()) : OptionalLong.empty();
+    return holds && held.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new DrainCheck.Met(outboxes.all().map(Outbox::sealEnd).toList(), held));
   }
 
   public Readings readings() {
@@ -406,6 +432,9 @@ public final class Twin {
     undisclosed.stop();
     intake.stop();
     checkpoints.stop();
+    if (store.isKeeping()) {
+      store.dropKept();
+    }
     frontier.stop();
     inbox.listenTo(List.of());
   }
@@ -594,6 +623,7 @@ public final class Twin {
       checkpoints.touch();
     }
     saveClosesAhead();
+    dropKeptIfNeedless();
     savings.trim(evaluations.version());
     budgets.endDelaysOfRestored();
     diskRoom.lookAtOutboxes(outboxes.untrimmedBytes());
@@ -627,6 +657,7 @@ public final class Twin {
         && inbox.hasHeardEveryShard()
         && !lacks.any()
         && suspendedAlone().isEmpty()
+        && !store.mayHaveKept()
         && fence.isSettled();
   }
 
@@ -675,6 +706,7 @@ public final class Twin {
     @Override
     public void committed(List<Long> leftOut) {
       savings.committed(leftOut);
+      couldNotKeep = false;
     }
 
     @Override
@@ -689,7 +721,27 @@ public final class Twin {
 
     @Override
     public boolean mustKeepLast() {
-      return !keptInCheckpoint().isEmpty();
+      dropKeptIfNeedless();
+      boolean must =
+          store.kept().isEmpty() && !couldNotKeep && !worthKeeping(savings::hasSaved).isEmpty();
+      if (!must && store.isKeeping()) {
+        store.dropKept();
+      }
+      return must;
+    }
+
+    @Override
+    public void keepSome() {
+      if (!store.keepSome(diskRoom.roomBytes())) {
+        LOG.warn("the disk has no room to keep the checkpoint that has {}", suspendedAlone());
+        makeRoom();
+      }
+    }
+
+    @Override
+    public void makeRoom() {
+      couldNotKeep = !worthKeeping(savings::hasSaved).isEmpty();
+      store.dropKept();
     }
   }
 
@@ -727,6 +779,7 @@ public final class Twin {
 
     @Override
     public void saveNow() {
+      store.dropKept(); // it is from before the fence
       checkpoints.saveNow();
     }
   }
