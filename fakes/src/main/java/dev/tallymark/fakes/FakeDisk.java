@@ -52,6 +52,9 @@ public final class FakeDisk {
   private final List<DamagedStore> damagedStores = new ArrayList<>();
   private int supersededStores;
 
+  /** A real host is sure of this until its machine restarts, or the store is exchanged. */
+  private boolean knownToBeCurrent = true;
+
   FakeDisk(World world, RandomGenerator random) {
     this.world = world;
     this.random = random;
@@ -234,6 +237,7 @@ public final class FakeDisk {
   }
 
   void losePower() {
+    knownToBeCurrent = false;
     // Losing all of them is the hardest case, so it gets more than its share.
     int lost = random.nextBoolean() ? unsynced.size() : random.nextInt(unsynced.size() + 1);
     for (int i = 0; i < lost; i++) {
@@ -245,6 +249,7 @@ public final class FakeDisk {
 
   void replace(NavigableMap<byte[], byte[]> contents) {
     items = new TreeMap<>(contents);
+    knownToBeCurrent = false;
     unsynced.clear();
     corrupt = false;
     corruptKeys = null;
@@ -267,6 +272,16 @@ public final class FakeDisk {
       @Override
       public void supersedeDamagedStores() {
         supersededStores = damagedStores.size();
+      }
+
+      @Override
+      public boolean isKnownToBeCurrent() {
+        return knownToBeCurrent;
+      }
+
+      @Override
+      public void markCurrent() {
+        knownToBeCurrent = true;
       }
 
       @Override

@@ -59,6 +59,17 @@ public interface Disk {
   /** Records durably that the node is whole again, so that none of those holds its latest data. */
   default void supersedeDamagedStores() {}
 
+  /**
+   * Whether the store cannot have gone back in time since {@link #markCurrent}. It is false
+   * whenever the host cannot be sure, as after a restart of the whole machine.
+   */
+  default boolean isKnownToBeCurrent() {
+    return false;
+  }
+
+  /** A quorum has confirmed the copy of the catalog that this store holds. */
+  default void markCurrent() {}
+
   /** Room on the same disk for state that outgrows memory. */
   default Scratch scratch() {
     return Scratch.NONE;

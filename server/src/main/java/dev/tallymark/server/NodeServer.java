@@ -56,7 +56,7 @@ final class NodeServer {
   private final Genesis genesis;
   private final boolean listedAsManual;
   private final Path data;
-  private final Optional<StoreWitness> witness;
+  private final StoreWitness witness;
   private final UpgradeCheck upgrade;
   private final Access access;
   private final Optional<Tls> tls;
@@ -75,7 +75,7 @@ final class NodeServer {
     genesis = Inputs.genesis(dir, config, self);
     listedAsManual = Inputs.isListedAsManual(dir, self);
     this.data = data;
-    witness = self.depot().map(_ -> new StoreWitness(name, dir.run(name + ".witness")));
+    witness = new StoreWitness(name, dir.run(name + ".witness"));
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
@@ -135,7 +135,7 @@ final class NodeServer {
         self.name(),
         loop,
         transport::send,
-        new RocksPlace(data, settings, upgrade::objection, witness),
+        new RocksPlace(data, settings, upgrade::objection, Optional.of(witness)),
         host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }

@@ -42,6 +42,17 @@ class NameGuardTest {
     assertThat(servesAt("t2")).isTrue();
   }
 
+  /** P5. It cannot tell this from a fleet that has given the name to another program. */
+  @Test
+  @KnownBug("a new subscriber at the last node")
+  void soDoesOneThatIsAllThatIsLeft() {
+    switchOffTheDepots();
+    fleet.catalog.setDown(true);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+
+    assertThat(servesAt("t2")).as("a new subscriber at the last node").isTrue();
+  }
+
   @Test
   void aNodeThatReachesNobodyCannotTellWhoHasTheName() {
     splitOff("t2");
@@ -146,7 +157,6 @@ class NameGuardTest {
 
   /** Only the other tally nodes know, and they may as well be down. */
   @Test
-  @KnownBug("the earlier program is served")
   void aNodeOnAnOldDiskIsNotMisledByDepotsThatWereOff() {
     fleet.world.run(20_000);
     var old = fleet.tally("t2").disk().copy();
@@ -161,6 +171,131 @@ class NameGuardTest {
     fleet.world.run(20_000);
 
     assertThat(servesAt("t2")).as("the earlier program is served").isFalse();
+  }
+
+  @Test
+  void norByDepotsThatWereCutOffAndNeverStopped() {
+    fleet.world.run(20_000);
+    var old = fleet.tally("t2").disk().copy();
+    splitOff("d000-a", "d000-b", "d001-a", "d001-b");
+    remove();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    fleet.tally("t2").restore(old);
+    fleet.world.network().heal();
+    splitOff("t2", "d000-a", "d000-b", "d001-a", "d001-b");
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+    assertThat(servesAt("t2")).isFalse();
+
+    fleet.tally("t2").crash();
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+    assertThat(servesAt("t2")).as("after one more restart").isFalse();
+  }
+
+  @Test
+  void aNodeThatIsCutOffIsNotMisledByAMemberOnAnOldDisk() {
+    fleet.world.run(20_000);
+    var old = fleet.member("d001-b").disk().copy();
+    splitOff("t2");
+    remove();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    fleet.member("d001-b").restore(old);
+    fleet.world.network().heal();
+    splitOff("t2", "d001-b");
+    fleet.member("d001-b").start();
+
+    assertThat(servesAt("t2")).isFalse();
+  }
+
+  @Test
+  void aRemovedNodeIsNotMisledByASiteThatIsCutOffWithIt() {
+    addTally("t3");
+    splitOff("t3", "d001-a", "d001-b");
+    fleet.catalog.apply(new Change.RemoveTally("t3"));
+    remove();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    assertThat(servesAt("t3")).isFalse();
+  }
+
+  @Test
+  void aNodeThatDoesNotVoteServesWithNoQuorumWhileItReachesAVoter() {
+    addTally("t3");
+    fleet.catalog.setDown(true);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+
+    assertThat(servesAt("t3")).isTrue();
+  }
+
+  @Test
+  void theNameWaitsForANodeThatMayStillAskASiteThatIsWrittenOff() {
+    splitOff("t2", "d001-a", "d001-b");
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    remove();
+
+    assertThat(add("hit").uninformed()).containsExactly("t2");
+  }
+
+  @Test
+  void butNotForOneThatHadHeardOfTheWriteOff() {
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.settle();
+    splitOff("t2");
+    remove();
+
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  @Test
+  void theNameWaitsForANodeThatMayStillAskARemovedSpare() {
+    fleet.catalog.apply(new Change.AddSpare("d001", "d001-c"));
+    fleet.startDepotNode("d001-c");
+    fleet.settle();
+    splitOff("t2", "d001-c");
+    fleet.catalog.apply(new Change.RemoveSpare("d001", "d001-c"));
+    remove();
+
+    assertThat(add("hit").uninformed()).containsExactly("t2");
+  }
+
+  @Test
+  void aLoneNodeWhoseProcessHasRestartedServes() {
+    fleet.catalog.setDown(true);
+    List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).crash());
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+
+    assertThat(servesAt("t2")).isTrue();
+  }
+
+  @Test
+  void oneWhoseMachineHasRestartedNeedsTheWordOfAVoter() {
+    fleet.world.run(20_000);
+    fleet.catalog.setDown(true);
+    fleet.tally("t0").crash();
+    // Its host cannot tell a restart of the machine from a return to a copy.
+    fleet.tally("t2").restore(fleet.tally("t2").disk().copy());
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+    assertThat(servesAt("t2")).isTrue();
+
+    fleet.tally("t1").crash();
+    assertThat(servesAt("t2")).isFalse();
+
+    fleet.catalog.setDown(false);
+    fleet.world.run(20_000);
+    fleet.catalog.setDown(true);
+    assertThat(servesAt("t2")).as("once a quorum has confirmed its copy").isTrue();
+  }
+
+  private void addTally(String node) {
+    fleet.catalog.apply(new Change.AddTally(node));
+    fleet.startTally(node);
+    fleet.world.run(20_000);
   }
 
   private void closeAheadForAnHour() {

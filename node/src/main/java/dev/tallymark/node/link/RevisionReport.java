@@ -30,22 +30,24 @@ public record RevisionReport(
    * @param origins of the programs
    * @param openSites how many sites may still take facts
    * @param atOpenSite whether the node is at one of those
+   * @param current whether the node's disk is known not to be an old one
    */
-  public record Contents(ProgramSet origins, long openSites, boolean atOpenSite) {
-    private static Contents of(Fleet fleet, String node) {
+  public record Contents(ProgramSet origins, long openSites, boolean atOpenSite, boolean current) {
+    private static Contents of(Fleet fleet, Host host) {
       List<Site> open = fleet.sites().values().stream().filter(Site::isOpen).toList();
       return new Contents(
           ProgramSet.of(fleet.programs().values().stream().map(Deployment::origin).toList()),
           open.size(),
-          open.stream().anyMatch(site -> site.nodes().contains(node)));
+          open.stream().anyMatch(site -> site.nodes().contains(host.name())),
+          host.disk().isKnownToBeCurrent());
     }
 
     private void write(Out out) {
-      origins.write(out).natural(openSites).flag(atOpenSite);
+      origins.write(out).natural(openSites).flag(atOpenSite).flag(current);
     }
 
     private static Contents read(In in) {
-      return new Contents(ProgramSet.read(in), in.natural(), in.flag());
+      return new Contents(ProgramSet.read(in), in.natural(), in.flag(), in.hasMore() && in.flag());
     }
   }
 
@@ -79,7 +81,7 @@ public record RevisionReport(
               } else if (fleet.tallies().contains(from)) {
                 Optional<Contents> contents =
                     in.hasMore() && in.flag()
-                        ? Optional.of(Contents.of(fleet, host.name()))
+                        ? Optional.of(Contents.of(fleet, host))
                         : Optional.empty();
                 byte[] reply =
                     new RevisionReport(

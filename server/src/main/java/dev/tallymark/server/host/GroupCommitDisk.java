@@ -78,6 +78,16 @@ final class GroupCommitDisk implements Disk {
   }
 
   @Override
+  public boolean isKnownToBeCurrent() {
+    return store.isKnownToBeCurrent();
+  }
+
+  @Override
+  public void markCurrent() {
+    store.markCurrent();
+  }
+
+  @Override
   public Scratch scratch() {
     return store.scratch();
   }

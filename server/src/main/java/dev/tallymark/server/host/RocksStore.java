@@ -56,6 +56,8 @@ final class RocksStore implements Store {
   private @Nullable SyncMark syncMark;
 
   private Optional<SyncMark> witnessMark = Optional.empty();
+  private Optional<StoreWitness> witness = Optional.empty();
+  private volatile boolean knownToBeCurrent;
 
   private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
@@ -123,8 +125,23 @@ final class RocksStore implements Store {
   void showTo(StoreWitness witness, Path directory) {
     try {
       witnessMark = witness.examine(this, directory);
+      this.witness = witnessMark.map(_ -> witness);
+      knownToBeCurrent = witnessMark.isPresent() && witness.vouchesForStore();
     } catch (IOException e) {
       throw failure(e);
+    }
+  }
+
+  @Override
+  public boolean isKnownToBeCurrent() {
+    return knownToBeCurrent;
+  }
+
+  @Override
+  public void markCurrent() {
+    if (!knownToBeCurrent) {
+      knownToBeCurrent = true;
+      witness.ifPresent(StoreWitness::vouchForStore);
     }
   }
 

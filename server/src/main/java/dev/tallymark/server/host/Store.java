@@ -93,6 +93,13 @@ public interface Store extends AutoCloseable {
 
   default void supersedeDamagedStores() {}
 
+  /** See {@link dev.tallymark.node.Disk#isKnownToBeCurrent}. */
+  default boolean isKnownToBeCurrent() {
+    return false;
+  }
+
+  default void markCurrent() {}
+
   /** It ends with the store. */
   default Scratch scratch() {
     return Scratch.NONE;

@@ -18,9 +18,15 @@ import org.slf4j.LoggerFactory;
  * <p>A directory outside the data directory names the store and its last durable write. That shows
  * a data directory that has gone back in time, in whatever way. If the witness is missing, or is a
  * copy itself, the store's own {@link StoreOrigin} still shows whether it is a copy.
+ *
+ * <p>For any node it also vouches that a store has not gone back in time. It does so only until the
+ * machine restarts, since a machine can be rolled back whole, with its witness.
  */
 public record StoreWitness(String node, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreWitness.class);
+
+  private static final String VOUCHED = "VOUCHED";
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private record Testimony(String lineage, long lastWrite, boolean isOriginal) {}
 
@@ -37,6 +43,29 @@ public record StoreWitness(String node, Path directory) {
         origin.filter(_ -> !putBack).map(StoreOrigin::lineage).orElse(UUID.randomUUID().toString());
     StoreOrigin.record(store, lineage);
     return follow(lineage, opened.lastWrite());
+  }
+
+  /** From now on, for the store that was examined last. */
+  void vouchForStore() {
+    try {
+      Files.writeString(directory.resolve(VOUCHED), storeAndBoot());
+    } catch (IOException e) {
+      LOG.warn("cannot vouch for the store in {}: {}", directory, e.toString());
+    }
+  }
+
+  boolean vouchesForStore() {
+    try {
+      return Files.readString(directory.resolve(VOUCHED)).equals(storeAndBoot());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** A store that may have been put back gets another lineage. */
+  private String storeAndBoot() throws IOException {
+    Testimony said = testimony().orElseThrow(() -> new IOException("the witness names no store"));
+    return said.lineage + " " + Files.readString(BOOT_ID);
   }
 
   private boolean mayBePutBack(Optional<StoreOrigin> origin, Path store, long lastWrite)
@@ -72,6 +101,9 @@ public record StoreWitness(String node, Path directory) {
   private Optional<SyncMark> follow(String lineage, long lastWrite) {
     try {
       Files.createDirectories(directory);
+      if (testimony().filter(Testimony::isOriginal).isEmpty()) {
+        Files.deleteIfExists(directory.resolve(VOUCHED));
+      }
       if (testimony().filter(said -> said.lineage.equals(lineage)).isEmpty()) {
         StoreOrigin.delete(directory);
       }

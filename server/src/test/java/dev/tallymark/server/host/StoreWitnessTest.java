@@ -120,6 +120,61 @@ class StoreWitnessTest {
     assertThat(runAndSayIfRestored()).isFalse();
   }
 
+  @Test
+  void aStoreIsKnownToBeCurrentThroughRestartsOnceItIsMarked() {
+    assertThat(runAndSayIfCurrent()).isFalse();
+    markCurrent();
+
+    assertThat(runAndSayIfCurrent()).isTrue();
+    assertThat(runAndSayIfCurrent()).isTrue();
+  }
+
+  @Test
+  void butNotOnceItHasGoneBackHoweverOftenItRestarts() throws IOException {
+    markCurrent();
+    copy(data, saved);
+    assertThat(runAndSayIfCurrent()).isTrue();
+    overwrite(saved, data);
+
+    assertThat(runAndSayIfCurrent()).isFalse();
+    assertThat(runAndSayIfCurrent()).isFalse();
+  }
+
+  @Test
+  void norOnceItIsEmptyOrItsWitnessIsACopy() throws IOException {
+    markCurrent();
+    delete(data);
+    assertThat(runAndSayIfCurrent()).isFalse();
+
+    markCurrent();
+    copy(witness, saved);
+    putBack(witness);
+    assertThat(runAndSayIfCurrent()).isFalse();
+  }
+
+  @Test
+  void norAfterTheMachineHasRestarted() throws IOException {
+    markCurrent();
+    Path vouched = witness.resolve("VOUCHED");
+    Files.writeString(vouched, Files.readString(vouched).replaceAll(" .*", " another-boot"));
+
+    assertThat(runAndSayIfCurrent()).isFalse();
+  }
+
+  private void markCurrent() {
+    try (Store store = open()) {
+      store.markCurrent();
+    }
+  }
+
+  private boolean runAndSayIfCurrent() {
+    try (Store store = open()) {
+      store.write(new Batch().put(new byte[] {1}, new byte[0]));
+      store.sync();
+      return store.isKnownToBeCurrent();
+    }
+  }
+
   private void becomeWhole() {
     Out standing = new Out().natural(0).text("a").text("b");
     standing.flag(false).flag(true).natural(1).natural(1);

@@ -24,6 +24,10 @@ import java.util.stream.Stream;
  * few have just replied, and none has seen the program removed. So no tally node is needed for the
  * first, and in a small fleet any one site will do for the second. While nearly all depots are
  * closed ahead, and may be off, the first needs every tally node and the second needs nobody.
+ *
+ * <p>What a node has saved says nothing once it is on an old disk, or has been removed. So only a
+ * node whose disk is known to be current is heeded, and a tally node that is not such a voter first
+ * needs the word of one. A voter cannot be removed.
  */
 final class NameGuard {
   private static final long ROUND_MILLIS = 100;
@@ -39,6 +43,8 @@ final class NameGuard {
   /** The clock of the node that uses a name again may be a little ahead. */
   private static final long CLOCK_MARGIN_MILLIS = 300_000;
 
+  private static final int MAX_VOTERS = 3;
+
   private record Check(Deployment program, Consumer<Boolean> done) {}
 
   private final Host host;
@@ -49,6 +55,8 @@ final class NameGuard {
   private final int exceptions;
 
   private final List<String> foundingDepots;
+  private final List<String> voters;
+  private final Departures departures;
 
   /** The tally nodes that are always waited for, and so need ask nobody. */
   private final List<String> indispensable;
@@ -64,9 +72,17 @@ final class NameGuard {
     this.catalog = catalog;
     this.witnesses = witnesses;
     foundingDepots = List.copyOf(founding.sites().keySet());
+    voters = founding.tallies().stream().limit(MAX_VOTERS).toList();
+    departures = new Departures(host, catalog, witnesses);
     exceptions = foundingDepots.size() / SITES_FOR_EACH_EXCEPTION;
     indispensable =
         founding.tallies().size() < VOTERS_TO_SPARE_ONE ? founding.tallies() : List.of();
+    host.clock().after(0, departures::follow);
+  }
+
+  /** To be called when the catalog has changed. */
+  void follow() {
+    departures.follow();
   }
 
   /**
@@ -115,7 +131,9 @@ final class NameGuard {
    */
   private boolean areEnough(Set<String> saved, Fleet fleet) {
     List<Site> open = Witnesses.openSites(fleet);
-    long lacking = open.stream().filter(site -> !saved.containsAll(site.nodes())).count();
+    long lacking =
+        open.stream().filter(site -> !saved.containsAll(site.nodes())).count()
+            + departures.unknownToOthersThan(saved, fleet);
     return Witnesses.isHalf(open, saved)
         && saved.containsAll(indispensable)
         && (saved.containsAll(fleet.tallies())
@@ -150,8 +168,7 @@ final class NameGuard {
    * added under this one's name before the call.
    */
   void check(Deployment program, Consumer<Boolean> done) {
-    if (indispensable.contains(host.name())
-        || mayDepotsBeOff(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS)) {
+    if (isCurrentVoter() && isAlwaysWaitedFor()) {
       done.accept(!witnesses.haveSeenRemoved(program.origin()));
       return;
     }
@@ -172,24 +189,45 @@ final class NameGuard {
     Fleet fleet = catalog.current();
     List<Site> open = Witnesses.openSites(fleet);
     var heard = new HashSet<String>();
+    boolean needsVoter = !isCurrentVoter();
+    int sitesNeeded = isAlwaysWaitedFor() ? 0 : sitesToAsk(open);
     witnesses.poll(
-        nodesOfSites(fleet).toList(),
+        Stream.concat(nodesOfSites(fleet), voters.stream().filter(_ -> needsVoter)).toList(),
         true,
         CHECK_PATIENCE_MILLIS / 3,
         CHECK_PATIENCE_MILLIS,
         (from, report) -> {
-          if (report.contents().filter(RevisionReport.Contents::atOpenSite).isPresent()) {
+          if (counts(from, report, fleet)) {
             heard.add(from);
           }
           return true;
         },
         () ->
-            open.stream().filter(site -> site.nodes().stream().anyMatch(heard::contains)).count()
-                >= sitesToAsk(open),
+            (!needsVoter || voters.stream().anyMatch(heard::contains))
+                && open.stream()
+                        .filter(site -> site.nodes().stream().anyMatch(heard::contains))
+                        .count()
+                    >= sitesNeeded,
         enough -> {
           checks.forEach(check -> check.done.accept(enough && isStillThere(check.program)));
           host.clock().after(ROUND_MILLIS, this::askSites);
         });
+  }
+
+  /** A voter's word counts only for a copy that has all of that voter's own. */
+  private boolean counts(String from, RevisionReport report, Fleet fleet) {
+    return report.contents().orElse(null) instanceof RevisionReport.Contents contents
+        && contents.current()
+        && (voters.contains(from) ? report.version() <= fleet.version() : contents.atOpenSite());
+  }
+
+  private boolean isCurrentVoter() {
+    return voters.contains(host.name()) && host.disk().isKnownToBeCurrent();
+  }
+
+  private boolean isAlwaysWaitedFor() {
+    return indispensable.contains(host.name())
+        || mayDepotsBeOff(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS);
   }
 
   private boolean isStillThere(Deployment program) {

@@ -88,6 +88,7 @@ public final class Replacements {
   /** To be called once the answers follow this version. */
   public void follow(Fleet fleet) {
     context.poll().follow(fleet);
+    names.follow();
   }
 
   /** Adds a program, with a version for each table that is in force after its start. */

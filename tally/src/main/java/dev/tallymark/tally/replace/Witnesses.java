@@ -71,6 +71,9 @@ public final class Witnesses {
 
   /** A quorum has confirmed this node's copy of the catalog. */
   public void confirm() {
+    if (!host.disk().isKnownToBeCurrent()) {
+      host.disk().sync(host.disk()::markCurrent);
+    }
     sure = true;
   }
 
