@@ -13,4 +13,16 @@ A file that is missing from one host's copy of `config/` counts as an empty tabl
 
 **Cost.** One more file in `config/`. A fleet of an earlier build gets it at the next `up` on each host, from the files as they are there, so an edit that was made before that is not found.
 
-**Attempts to break it.** By reading: only founding writes those files, and the documented recipes copy `config/` whole, so none meets the refusal. `salvage` reads the schema without the check, and a host whose copy lacks the digests too believes its files at its next `up`.
+**Attempts to break it.** By reading: only founding writes those files, and the documented recipes copy `config/` whole, so none meets the refusal.
+
+## Two ways past the check
+
+**How it showed.** `salvage` printed a backup's facts by an edited schema. And if a host's copy of `config/` lacked the digests, its next `up` recorded them from the edited files.
+
+**Found by** reading the fix above.
+
+**Fix.** `salvage` checks the schema, which is all that it reads. `config/fleet.json`, without which nothing starts, now holds the digests too, and `up` writes a lost file again from there.
+
+**Tests.** `CommandsIT` and `FoundingDigestsTest`.
+
+**Cost.** The first `up` of this build adds a field to an earlier fleet's `config/fleet.json`, which earlier builds ignore.

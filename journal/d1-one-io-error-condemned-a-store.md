@@ -2,6 +2,8 @@
 
 **How it showed.** One `fdatasync` failed with EIO at each member of a site, and both set their stores aside. The same at every tally node lost delivered answers.
 
+**Found by** a tester of durability, who made calls to the disk fail.
+
 **Cause.** `RocksStore` took any error of the device for damage, and `Supervisor` set the store aside on that one report.
 
 **Fix.** An error of the device has its own kind, and the node starts again on the same store. `Condemnation` sets a store aside only if a second reading of all of it finds damage,

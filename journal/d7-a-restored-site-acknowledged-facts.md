@@ -31,6 +31,8 @@ The store's file `ORIGIN` names the inode and the time of birth of its `SYNCED`.
 is then the same as if the site had been switched off at the moment of the snapshot. That site must acknowledge, since a depot that is cut off goes on. So the other one acknowledges too.
 `RestoredSiteTest` keeps this case as a known bug. The facts stay on both disks, and the runbook's "Facts that an old copy took" gives them to the real log, which `PutBackByHandIT` follows.
 
+A later reader asked whether the machine's boot id helps, as it does for [names](p2-a-name-passed-to-another-program.md). It does not: a power cut changes it as a rollback does, and a site that has had one must serve while its line is down (`aSiteThatStartsWhileItIsCutOffRefusesNoCall`).
+
 **Attempts to break it.** By reading, none of these marks a sound store: a restart, a power cut at any step of `StoreWitness`, an upgrade, a full disk under the store or the witness, a refill, or a spare. A partner that is as strong vouches for one member's old disk, even while the site is cut off.
 On real processes with no tally node, a site went on acknowledging after restarts, an old disk and an empty one at each member in turn, a move of both to other directories, and the loss of both witnesses.
 One needless wait is left. If a member's data is copied to another machine without its witness, and has an entry that its partner lacks, the site waits for the catalog and every twin.

@@ -29,3 +29,6 @@ The test that was a known bug now passes with as strict a check, and the new one
 
 **An attempt on over 512 answers ahead.** We let a node look for the rows of its log whose hashes make up the difference from the cursor's sum, and send only those. It looked for one or two, and the known-bug test passed. With three new rows all 600 came again.
 Each further row multiplies the search, and the chance of a false match that loses an answer, by the length of the log. Any sketch of a fixed size has such a limit, so we undid it.
+
+**A later reading.** The argument for two derivations holds. The node could hold back P until it has heard the first depot, but it would have to hold back every new row with it, against B3.
+A node that has heard both depots could in principle know better. But the twin drops the second derivation as a repeat, so the answer log never learns its earlier time. We have not tried to change that.

@@ -21,3 +21,5 @@ The two tests are of that wider kind. A program that names other depots was trie
 **An attempt to let a successor join.** We had the catalog admit a depot by itself, above the newest close that it knows, when no depot is open and no program exists. The known-bug test then passed.
 But where a program had relied on the close for ever and was then removed, the successor joined a day below that program's final answer, against G3 (`noSuccessorJoinsBelowAnAnswerOfARemovedProgram`). We undid it.
 A mark that nothing has ever run would make it safe, but only for fleets that have never given an answer.
+
+A later reader checked the verdict on successors, and it holds. The last depot's end is a `progress` through all time, and nothing in a catalog of an earlier build says whether a program or a question ever gave it.

@@ -12,7 +12,7 @@ These were listed as known issues. What is still open has a test that is marked 
 | K32 | A flood of connections delays acks, and wide ids delay the critical lane. | See [its entry](k32-strangers-closed-scanners-connections.md). |
 | K33 | `why` has more values disclosed than it shows. | [Fixed](k33-why-disclosed-more-than-it-showed.md). |
 | K33 | An old version's disclosures. | [Fixed](k33-why-disclosed-more-than-it-showed.md). |
-| K33 | A new disk's ledger, and a recursion that outlasts `offsite`. | [The ledger is fixed](k33-a-new-disk-served-without-the-ledger.md). The recursion was not reached, and has no such test. |
+| K33 | A new disk's ledger, and a recursion that outlasts `offsite`. | [The ledger is fixed](k33-a-new-disk-served-without-the-ledger.md). The recursion is open: see below. |
 | K34 | Depots run a forged plan. | [Fixed](k34-depots-ran-a-forged-plan.md). |
 | K34 | Timing, old digests, and state from before pseudonyms. | Not reached, and with no test. |
 | K35 | `waiting` names no depot while disclosure is stuck. | [Fixed](k35-waiting-named-nobody-for-a-disclosure.md). |
@@ -24,3 +24,9 @@ These were listed as known issues. What is still open has a test that is marked 
 | K38 | A tally node that is cut off says that it can serve. | [Fixed](k38-a-cut-off-tally-node-looked-healthy.md). |
 
 K25, K28 and K29 have entries of their own: [K25](k25-a-resumed-subscriber-can-get-a-repeat.md), [K28 and K29](k28-k29-limits-that-stay.md).
+
+## A recursion under an `offsite` limit
+
+A rule that extends a parcel's trip with each scan keeps the exact time of the first scan for as long as scans follow, and is accepted (`LimitsThatStayTest`).
+The limit is defined to run from the latest fact behind a row, and by that definition the row is dropped in time. Only a refusal could end it, since the answers need that value.
+We did not try one. It would have to tell this rule from one that bounds the whole trip, which the analysis cannot yet do, and a running program that it refused could no longer be resumed or given a new table.

@@ -159,13 +159,17 @@ final class FleetOptions {
       }
     }
     FleetDir.write(dir.schemaFile(), contentOf(schema));
-    FoundingDigests.record(dir);
+    FoundingDigests digests = FoundingDigests.record(dir);
     quotas.write(dir);
     oidc.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
     var blinding = new BlindingKeys(dir);
     FleetConfig config =
-        blueprint.place(tokens, nextPort).with(retention()).withBlindingKey(blinding.create());
+        blueprint
+            .place(tokens, nextPort)
+            .with(retention())
+            .with(digests)
+            .withBlindingKey(blinding.create());
     boolean exposed = !config.nodes().stream().map(Endpoint::host).allMatch(Address::isLoopback);
     if (Objects.requireNonNullElse(tls, exposed)) {
       Authority authority = Authority.found(new Keys(dir));

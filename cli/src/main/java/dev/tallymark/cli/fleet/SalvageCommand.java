@@ -50,7 +50,7 @@ public final class SalvageCommand extends FleetCommand {
       throw new BadConfig(from + " is a backup of the catalog, which has no facts.");
     }
     try (Store store = new RocksPlace(from, RocksSettings.DEPOT).openToRead()) {
-      var saved = new SavedFacts(store, Inputs.schema(dir.schemaFile()));
+      var saved = new SavedFacts(store, Inputs.foundingSchema(dir, dir.config()));
       int number = saved.newestSchema().streamNumber(stream);
       if (number < 0 || Streams.isCompanion(number)) {
         throw new BadConfig("The schema declares no stream `" + stream + "`.");

@@ -179,7 +179,7 @@ public final class UpCommand extends FleetCommand {
       options.requireAgreement(dir, config);
       FleetOptions.agree(dir, "--proxy", !proxy || config.proxy().isPresent());
       FoundingDigests.recordIfAbsent(dir);
-      return config;
+      return dir.config();
     }
     if (host != null) {
       throw new BadConfig(

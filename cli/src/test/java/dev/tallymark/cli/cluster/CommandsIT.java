@@ -83,6 +83,39 @@ class CommandsIT {
   }
 
   @Test
+  void aCopyOfTheConfigurationThatLacksTheDigestsIsNotBelieved() throws Exception {
+    Path dir;
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1)) {
+      dir = cluster.dir();
+    }
+    Files.delete(dir.resolve("config/founding-digests.json"));
+    Files.writeString(dir.resolve("config/static/region.facts"), "d000\tedited\n");
+
+    try {
+      assertThat(tallymark("up", "--dir", dir).status()).isEqualTo(1);
+      assertThat(tallymark("node", "--dir", dir, "t0").output()).contains("other rows");
+    } finally {
+      succeed(tallymark("down", "--dir", dir));
+    }
+  }
+
+  @Test
+  void salvageReadsNoFactsByAnEditedSchema() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Path dir = cluster.dir();
+      Path backup = temp.resolve("backup");
+      cluster.node("d000-a").insist("POST", "/v1/facts/scan", scan("P", "d000", 1)).is(200);
+      succeed(tallymark("backup", "--dir", dir, "d000-b", "--to", backup));
+      Object[] salvage = {"salvage", "--dir", dir, "scan", "--from", backup, "--as", "d001"};
+      succeed(tallymark(salvage));
+
+      Path schema = dir.resolve("config/schema.dl");
+      Files.writeString(schema, Files.readString(schema).replace("status:", "remark:"));
+      assertRefused("not the schema that the fleet was founded with", tallymark(salvage));
+    }
+  }
+
+  @Test
   void aBadSchemaOrStaticFileIsNamedAndFoundsNothing() throws Exception {
     Path dir = temp.resolve("fleet");
     Path statics = Cluster.statics(temp);

@@ -44,8 +44,8 @@ class ReusedNameIT {
   void aLoneNodeServesAfterARestartButNotOnAnOldDisk(@TempDir Path temp) throws Exception {
     try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 3, "--clock", "manual")) {
       Node first = cluster.node("t0");
-      Node lone = cluster.node("t2");
-      List<Node> voters = List.of(first, cluster.node("t1"), lone);
+      Node lone = cluster.node("t1"); // It runs a twin of the only shard.
+      List<Node> voters = List.of(first, cluster.node("t2"), lone);
       List<Node> site = List.of(cluster.node("d000-a"), cluster.node("d000-b"));
       first.insist("PUT", PROGRAM, RULES.formatted("earlier"));
       site.getFirst().insist("POST", "/v1/facts/scan", scan("P", "d000", 1)).is(200);

@@ -90,7 +90,8 @@ public record Blueprint(
         nodes,
         Retention.FOR_EVER,
         Optional.empty(),
-        NodeChanges.NONE);
+        NodeChanges.NONE,
+        Optional.empty());
   }
 
   /** The node at a place in the ring, and the next on another host, or failing that the next. */

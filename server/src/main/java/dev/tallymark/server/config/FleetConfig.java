@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  * @param nodes a depot's are in the order owner, replica, spares
  * @param retention as it was at the founding; the catalog has what it is now
  * @param blindingFingerprint of the blinding key, in hexadecimal. Earlier versions made no key.
+ * @param foundingDigests so that no copy of {@code config/} can lack them. Earlier versions had
+ *     none.
  */
 public record FleetConfig(
     String secret,
@@ -42,7 +44,8 @@ public record FleetConfig(
     List<Endpoint> nodes,
     Retention retention,
     Optional<String> blindingFingerprint,
-    NodeChanges changes) {
+    NodeChanges changes,
+    Optional<FoundingDigests> foundingDigests) {
 
   /** A file from before nodes could be removed or moved has no changes. */
   public FleetConfig {
@@ -120,7 +123,8 @@ public record FleetConfig(
         all,
         retention,
         blindingFingerprint,
-        next);
+        next,
+        foundingDigests);
   }
 
   /** The nodes that may not know this one's address, so that it must keep a connection to each. */
@@ -155,7 +159,23 @@ public record FleetConfig(
         nodes,
         kept,
         blindingFingerprint,
-        changes);
+        changes,
+        foundingDigests);
+  }
+
+  public FleetConfig with(FoundingDigests digests) {
+    return new FleetConfig(
+        secret,
+        closeAllowanceMillis,
+        tokenHashes,
+        foundingTallies,
+        shards,
+        proxy,
+        nodes,
+        retention,
+        blindingFingerprint,
+        changes,
+        Optional.of(digests));
   }
 
   public FleetConfig withBlindingKey(long fingerprint) {
@@ -169,7 +189,8 @@ public record FleetConfig(
         nodes,
         retention,
         Optional.of(HexFormat.of().toHexDigits(fingerprint)),
-        changes);
+        changes,
+        foundingDigests);
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */

@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -27,25 +27,47 @@ import java.util.TreeSet;
  * @param tables by the name of each static relation
  */
 public record FoundingDigests(String schema, Map<String, String> tables) {
-  /** A fleet that an earlier build founded has none yet, and its files are taken as they are. */
+  /**
+   * Sees to it that both their own file and {@code fleet.json} have them. A fleet that an earlier
+   * build founded has them in neither, and its files are taken as they are.
+   */
   public static void recordIfAbsent(FleetDir dir) throws IOException {
+    Optional<FleetConfig> config =
+        dir.isConfigured() ? Optional.of(dir.config()) : Optional.empty();
+    Optional<FoundingDigests> inConfig = config.flatMap(FleetConfig::foundingDigests);
     if (!Files.exists(dir.foundingDigestsFile())) {
-      record(dir);
+      FleetDir.writeJson(
+          dir.foundingDigestsFile(), inConfig.isPresent() ? inConfig.get() : ofFiles(dir));
+    }
+    if (config.isPresent() && inConfig.isEmpty()) {
+      FleetDir.writeJson(dir.fleetFile(), config.get().with(read(dir)));
     }
   }
 
-  public static void record(FleetDir dir) throws IOException {
-    Schema schema = Inputs.schema(dir.schemaFile());
-    FleetDir.writeJson(dir.foundingDigestsFile(), of(schema, Inputs.foundingStatics(schema, dir)));
+  public static FoundingDigests record(FleetDir dir) throws IOException {
+    FoundingDigests digests = ofFiles(dir);
+    FleetDir.writeJson(dir.foundingDigestsFile(), digests);
+    return digests;
   }
 
-  /** Throws {@link BadConfig} unless these are what was recorded. */
-  static void require(FleetDir dir, Schema schema, Map<String, List<byte[]>> statics)
+  private static FoundingDigests ofFiles(FleetDir dir) throws IOException {
+    Schema schema = Inputs.schema(dir.schemaFile());
+    return of(schema, Inputs.foundingStatics(schema, dir));
+  }
+
+  private static FoundingDigests read(FleetDir dir) throws IOException {
+    return FleetDir.read(dir.foundingDigestsFile(), FoundingDigests.class);
+  }
+
+  /** Throws {@link BadConfig} unless these are what was recorded. It judges the tables given. */
+  static void require(
+      FleetDir dir, FleetConfig config, Schema schema, Map<String, List<byte[]>> statics)
       throws IOException {
-    if (!Files.exists(dir.foundingDigestsFile())) {
+    if (config.foundingDigests().isEmpty() && !Files.exists(dir.foundingDigestsFile())) {
       return;
     }
-    FoundingDigests founded = FleetDir.read(dir.foundingDigestsFile(), FoundingDigests.class);
+    FoundingDigests founded =
+        config.foundingDigests().isPresent() ? config.foundingDigests().get() : read(dir);
     FoundingDigests found = of(schema, statics);
     if (!found.schema.equals(founded.schema)) {
       throw new BadConfig(
@@ -53,7 +75,8 @@ public record FoundingDigests(String schema, Map<String, String> tables) {
               .formatted(dir.schemaFile()));
     }
     for (Relation relation : schema.statics()) {
-      if (!Objects.equals(found.tables.get(relation.name()), founded.tables.get(relation.name()))) {
+      if (found.tables.get(relation.name()) instanceof String digest
+          && !digest.equals(founded.tables.get(relation.name()))) {
         throw new BadConfig(
             "%s is missing, or has other rows than the fleet was founded with. Put the file back, and give the relation a new table with `tallymark static`."
                 .formatted(FactFiles.path(dir.statics(), relation)));

@@ -21,7 +21,7 @@ public final class Inputs {
   public static Genesis genesis(FleetDir dir, FleetConfig config) throws IOException {
     Schema schema = schema(dir.schemaFile());
     Map<String, List<byte[]>> statics = foundingStatics(schema, dir);
-    FoundingDigests.require(dir, schema, statics);
+    FoundingDigests.require(dir, config, schema, statics);
     return new Genesis(
         schema, statics, config.closeAllowanceMillis(), config.founding(), dir.quotas());
   }
@@ -31,6 +31,13 @@ public final class Inputs {
       throws IOException {
     Genesis usual = genesis(dir, config);
     return isListedAsManual(dir, node) ? usual.closedByClients() : usual;
+  }
+
+  /** For a command that reads stored facts, which only this schema gives their meaning. */
+  public static Schema foundingSchema(FleetDir dir, FleetConfig config) throws IOException {
+    Schema schema = schema(dir.schemaFile());
+    FoundingDigests.require(dir, config, schema, Map.of());
+    return schema;
   }
 
   /** Whether the node's depot is left to be closed by its clients. */

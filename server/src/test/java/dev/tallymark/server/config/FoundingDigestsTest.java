@@ -67,13 +67,28 @@ class FoundingDigestsTest {
             "58738195b6e9451ae0aafdcaffccc2aea2f9f11ff3ed6da952f6c859639b3ef4");
   }
 
+  @Test
+  void anUpgradedFleetKeepsTheDigestsIfTheirFileIsLost() throws IOException {
+    FleetDir.writeJson(dir().fleetFile(), configWithNoDigests());
+    FoundingDigests.recordIfAbsent(dir());
+    Files.delete(dir().foundingDigestsFile());
+    Files.writeString(table(), "d000\teast\n");
+
+    assertThatThrownBy(() -> Inputs.genesis(dir(), dir().config()))
+        .hasMessageContaining("region.facts");
+    FoundingDigests.recordIfAbsent(dir());
+    assertThatThrownBy(this::start).hasMessageContaining("region.facts");
+  }
+
   private void start() throws IOException {
+    assertThat(Inputs.genesis(dir(), configWithNoDigests()).statics()).containsKey("region");
+  }
+
+  private static FleetConfig configWithNoDigests() {
     var here = List.of(Address.LOOPBACK);
     var blueprint = new Blueprint(1, 0, 1, 1, OptionalLong.empty(), false, here, here);
     var ports = new AtomicInteger(1);
-    FleetConfig config =
-        blueprint.place(Tokens.create(blueprint.depotNames()), _ -> ports.incrementAndGet());
-    assertThat(Inputs.genesis(dir(), config).statics()).containsKey("region");
+    return blueprint.place(Tokens.create(blueprint.depotNames()), _ -> ports.incrementAndGet());
   }
 
   private FleetDir dir() {

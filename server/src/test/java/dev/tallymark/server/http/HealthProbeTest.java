@@ -40,7 +40,8 @@ class HealthProbeTest {
               nodes,
               Retention.FOR_EVER,
               Optional.empty(),
-              new NodeChanges(Map.of(), List.of(), List.of())),
+              new NodeChanges(Map.of(), List.of(), List.of()),
+              Optional.empty()),
           Optional.empty());
 
   @AfterEach
