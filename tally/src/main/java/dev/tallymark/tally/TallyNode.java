@@ -29,12 +29,12 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
-import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.DrainCheck;
+import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
@@ -42,6 +42,7 @@ import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,6 +73,7 @@ public final class TallyNode implements Tally {
   private final long heapBytes;
   private final long diskQuotaBytes;
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
+  private final Map<LaneShard, TrimmedPartsProof> proofs = new HashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
   private final Disclosures disclosures;
@@ -139,6 +141,7 @@ public final class TallyNode implements Tally {
                 propose,
                 this::resume,
                 handover,
+                refusal -> proveNeedless(place, refusal),
                 answers::disclosureLimits));
       }
     }
@@ -481,12 +484,13 @@ public final class TallyNode implements Tally {
                     .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
   }
 
-  private void checkTwin(LaneShard shard, DrainCheck check, Consumer<List<Place>> reply) {
+  private void checkTwin(
+      LaneShard shard, DrainCheck check, boolean mayHold, Consumer<DrainCheck.Met> reply) {
     threadOf(shard)
         .hand(
             twin ->
-                twin.check(check)
-                    .ifPresent(ends -> host.clock().after(0, () -> reply.accept(ends))));
+                twin.check(check, mayHold)
+                    .ifPresent(met -> host.clock().after(0, () -> reply.accept(met))));
   }
 
   private ShardThread threadOf(LaneShard place) {
@@ -521,6 +525,21 @@ public final class TallyNode implements Tally {
     }
   }
 
+  /** Lets a twin that is refused go on, once it has had all that it lacks from other senders. */
+  private void proveNeedless(LaneShard place, Lacks.Lasting refusal) {
+    TrimmedPartsProof proof = proofs.get(place);
+    if (proof == null || !proof.isAbout(refusal.parts())) {
+      Optional.ofNullable(proof).ifPresent(TrimmedPartsProof::stop);
+      proof = new TrimmedPartsProof(host, place, questions, refusal.parts());
+      proofs.put(place, proof);
+    }
+    // The poll must ask every depot that the senders had heard of.
+    if (catalog.current().version() >= refusal.parts().version()
+        && proof.step(refusal, catalog.current())) {
+      threadOf(place).hand(twin -> twin.lacks().passOver(refusal.parts()));
+    }
+  }
+
   private void receiveSaved(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
@@ -532,18 +551,19 @@ public final class TallyNode implements Tally {
     LaneShard part = LaneShard.read(in);
     if (part.isAnswers()) {
       requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
-    } else if (Note.read(in) instanceof Note note && !isLoanToOlderBuild(from, note)) {
+    } else if (Note.read(in) instanceof Note note && !isLoanToOlderBuild(from, note, in)) {
       threadOf(part).handBerth(berth -> berth.receive(from, note));
     }
   }
 
   /**
    * An older build would pass over the held answers in this one's checkpoints, and so lose them. It
-   * gets no offer, and has the depots replay their logs or waits for its upgrade.
+   * gets no offer, and has the depots replay their logs or waits for its upgrade. The note itself
+   * must show the build, since a node that has joined may not have been told.
    */
-  private boolean isLoanToOlderBuild(String from, Note note) {
+  private boolean isLoanToOlderBuild(String from, Note note, In rest) {
     return (note instanceof Note.Ask || note instanceof Note.Pull)
-        && catalog.olderNodes().contains(from);
+        && (!Note.showsBuild(rest) || catalog.olderNodes().contains(from));
   }
 
   private void receiveReply(String from, byte[] body) {
