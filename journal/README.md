@@ -263,6 +263,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
+- [The catalog waited for nodes that had been removed](the-catalog-waited-for-removed-founders.md)
+- [A depot that the catalog had lost halted](a-depot-that-the-catalog-had-lost-halted.md)
 - [X2, X4: long symbols and unread audits ended a small depot](x2-long-symbols-ended-a-small-depot.md)
 - [N4: long defaults ended a tally node](n4-long-defaults-ended-a-tally-node.md)
 - [Variants that were tried from outside](variants-tried-from-outside.md)

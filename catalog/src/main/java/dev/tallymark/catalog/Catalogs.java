@@ -54,6 +54,7 @@ public final class Catalogs {
                   builds.heard(from, have);
                   follower.heard(from, have);
                   herald.heard(from, have);
+                  survey.heard(from, have);
                   if (herald.audience().contains(from)) {
                     forks.heard(from, have);
                   }

@@ -4,13 +4,14 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.node.fleet.WrittenOffSites;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,9 @@ final class Survey {
   /** The time in which its pages are being fetched is not counted against that, up to this much. */
   private static final long FETCH_PATIENCE_MILLIS = 300_000;
 
+  /** How long the nodes that the copy lists are waited for, before any other is asked. */
+  private static final long STRANGER_MILLIS = 5_000;
+
   private final Host host;
   private final Copy copy;
   private final Herald herald;
@@ -43,6 +47,10 @@ final class Survey {
   /** The tally nodes that a newer copy names as removed, and the version of that copy. */
   private final Set<String> removed = new HashSet<>();
 
+  /** The versions of nodes that the copy does not list, since they may have joined after it. */
+  private final Map<String, Long> strangers = new TreeMap<>();
+
+  private long stuckMillis;
   private long removedBy;
   private long fetchedMillis;
   private boolean takesAnyCopy;
@@ -90,6 +98,12 @@ final class Survey {
     return doubtfulAfter;
   }
 
+  void heard(String from, Message.Have have) {
+    if (!herald.audience().contains(from)) {
+      strangers.put(from, have.version());
+    }
+  }
+
   boolean awaits(String node) {
     return asked.contains(node);
   }
@@ -109,6 +123,7 @@ final class Survey {
       pull(ahead.get(host.random().nextInt(ahead.size())));
       host.clock().after(PULL_MILLIS, () -> check(blind, waitedNext, done));
     } else if (blind && !halfOfTheSitesHeard()) {
+      pullFromStrangerIfStuck();
       host.clock().after(CHECK_MILLIS, () -> check(blind, 0, done));
     } else if (!talliesAgree()) {
       List<String> ahead =
@@ -167,12 +182,33 @@ final class Survey {
         .send(node, Topic.CATALOG, new Message.Pull(copy.version(), !copy.isTally(node)).encode());
   }
 
+  /** Every node that an old or empty copy lists may have been replaced since. */
+  private void pullFromStrangerIfStuck() {
+    stuckMillis += CHECK_MILLIS;
+    if (stuckMillis >= STRANGER_MILLIS && stuckMillis % PULL_MILLIS == 0) {
+      List<String> ahead =
+          strangers.keySet().stream()
+              .filter(
+                  node -> !herald.audience().contains(node) && strangers.get(node) > copy.version())
+              .toList();
+      if (!ahead.isEmpty()) {
+        pull(ahead.get(host.random().nextInt(ahead.size())));
+      }
+    }
+  }
+
+  /** Half of the founding sites will do, or of the open ones, since those may have left. */
   private boolean halfOfTheSitesHeard() {
-    List<String> lost = WrittenOffSites.of(copy.fleet()).depots();
-    Collection<Site> sites =
-        copy.genesis().sites().values().stream()
-            .filter(site -> !lost.contains(site.depot()))
-            .toList();
+    Collection<Site> sites = copy.fleet().sites().values();
+    Set<String> founding = copy.genesis().sites().keySet();
+    return halfHeard(
+            sites.stream()
+                .filter(site -> founding.contains(site.depot()) && !site.isWrittenOff())
+                .toList())
+        || halfHeard(sites.stream().filter(Site::isOpen).toList());
+  }
+
+  private boolean halfHeard(List<Site> sites) {
     return 2 * sites.stream().filter(site -> site.nodes().stream().anyMatch(this::heard)).count()
         >= sites.size();
   }

@@ -13,6 +13,7 @@ import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.Member;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -254,6 +255,12 @@ public final class DepotNode implements Depot {
 
   private void catalogChanged() {
     if (site != null) {
+      if (!catalog.current().sites().containsKey(site.depot)) {
+        // Every part counts on the listing. The next start waits for it, as a new depot's does.
+        throw new Disk.Failure(
+            Disk.Failure.Kind.FORGOTTEN,
+            "the catalog has lost the depot " + site.depot + "; add it again");
+      }
       site.catalogChanged();
       return;
     }

@@ -72,7 +72,9 @@ final class Sponsor {
   }
 
   private void sponsor(String newcomer) {
-    if (requireNonNull(catalog.current().sites().get(newcomer)).joinedAt().isPresent()) {
+    Site listed = catalog.current().sites().get(newcomer);
+    if (listed == null || listed.joinedAt().isPresent()) {
+      underWay.remove(newcomer); // the catalog may lose it, and then be given it again
       return;
     }
     CommittedLog.Prefix all = log.prefix(log.length());

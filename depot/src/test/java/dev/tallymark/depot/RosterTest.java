@@ -35,6 +35,24 @@ class RosterTest {
   }
 
   @Test
+  void aDepotThatTheCatalogHasLostWaitsUntilItIsAddedAgain() {
+    var rig = Rig.manual(0);
+    var before = rig.catalog.fleet();
+    Machine<DepotNode> newcomer = add(rig);
+    assertThat(rig.serving().append(newcomer, scan("P1", 5))).isEqualTo(Rig.acked(1));
+
+    rig.catalog.loseChangesSince(before);
+    rig.world.run(10_000);
+    assertThat(newcomer.node().health().toString()).contains("does not list this node");
+    assertThat(rig.append(newcomer, scan("P2", 6))).isInstanceOf(Depot.Unavailable.class);
+
+    rig.catalog.apply(new Change.AddSite(NEW, SmallFleet.nodes(NEW, 0), "hash"));
+    rig.serving().world.run(10_000);
+    assertThat(rig.listed(NEW).joinedAt()).isPresent();
+    assertThat(rig.audit(newcomer, Scans.SCAN).orElseThrow()).hasSize(1);
+  }
+
+  @Test
   void itTakesNoFactsUntilTheNewsIsOnTwoDisks() {
     var rig = Rig.manual(0);
     rig.b.crash();

@@ -16,7 +16,9 @@ public interface Disk {
       FULL,
       CORRUPT,
       /** The device failed a call, which says nothing yet about the data. */
-      IO_ERROR
+      IO_ERROR,
+      /** The disk is sound, but the catalog on it has lost what the running node rests on. */
+      FORGOTTEN
     }
 
     private final Kind kind;

@@ -131,7 +131,32 @@ public final class LostChanges {
         || !backup.retention().answersMillis().equals(fleet.retention().answersMillis())) {
       differences.add("the retention");
     }
+    addDifferentNodes(fleet, differences);
     return differences;
+  }
+
+  private void addDifferentNodes(Fleet fleet, List<String> differences) {
+    for (Site site : backup.sites().values()) {
+      Site held = fleet.sites().get(site.depot());
+      if (held == null) {
+        differences.add("the depot " + site.depot());
+      } else if (site.isWrittenOff() && !held.isWrittenOff()) {
+        differences.add("the write-off of " + site.depot());
+      } else {
+        addMissing(site.nodes(), fleet, differences);
+      }
+    }
+    addMissing(backup.tallies(), fleet, differences);
+    backup.membership().removed().stream()
+        .filter(node -> MembershipChanges.isTaken(fleet, node))
+        .filter(node -> !fleet.membership().removed().contains(node))
+        .forEach(node -> differences.add("the removal of " + node));
+  }
+
+  private static void addMissing(List<String> nodes, Fleet fleet, List<String> differences) {
+    nodes.stream()
+        .filter(node -> !MembershipChanges.isTaken(fleet, node))
+        .forEach(node -> differences.add("the node " + node));
   }
 
   private void addTokenChanges(List<Change> changes) {

@@ -306,6 +306,9 @@ public final class Supervisor<R> {
   }
 
   private static String describe(Failure failure) {
+    if (failure.kind() == Failure.Kind.FORGOTTEN) {
+      return String.valueOf(failure.getMessage());
+    }
     boolean damaged = failure.kind() == Failure.Kind.CORRUPT;
     return (damaged ? "its store is damaged: " : "its disk is full or failing: ")
         + failure.getMessage();
