@@ -194,11 +194,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
 - [N15: old nodes were sent what they cannot read](n15-old-nodes-were-sent-what-they-cannot-read.md): such changes wait for the upgrade, and a node that slept gets no news of them.
+- [N15: a node that had joined could lend a twin to an old build](n15-a-node-that-had-joined-lent-a-twin-to-an-old-build.md): the request itself now shows the build.
 - [A table held its readers back while they were planned](a-table-held-its-readers-back.md): the fence stands for 5 s of planning.
 - [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
 - [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
+- [An old disk erased the facts of a site that had been restored](an-old-disk-erased-a-restored-sites-facts.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
@@ -261,6 +263,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
 - [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
+- [The catalog waited for nodes that had been removed](the-catalog-waited-for-removed-founders.md)
+- [A depot that the catalog had lost halted](a-depot-that-the-catalog-had-lost-halted.md)
 - [X2, X4: long symbols and unread audits ended a small depot](x2-long-symbols-ended-a-small-depot.md)
 - [N4: long defaults ended a tally node](n4-long-defaults-ended-a-tally-node.md)
 - [Variants that were tried from outside](variants-tried-from-outside.md)
@@ -291,6 +295,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A wait with no value hid the other waits of its rule](a-wait-with-no-value-hid-others.md): a division by zero in one window made a whole need empty.
 - [N5: the answers of one close filled both twins](n5-one-close-filled-the-heap-with-answers.md): held answers lie in pages, and count against the quota.
 - [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
+- [A removal and a write-off waited for each other](a-removal-and-a-write-off-waited-for-each-other.md): a lost node can now be removed in the middle of a move.
+- [A backup from after a close ahead was taken for an old copy](a-backup-after-a-close-ahead-was-an-old-copy.md): a depot that rests leaves its log as it is.
 - [N8: twins that kept a checkpoint saved no other](n8-twins-that-kept-a-checkpoint-saved-no-other.md): they now keep a copy of it, and go back to that one at a time.
 - [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.
 - [N19: rules and emptied tables ended depots](n19-rules-and-empty-tables-ended-depots.md): small arrays, compiled rules, guards and restored state.
