@@ -319,6 +319,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [The checks from outside, a second time](checks-from-outside-a-second-time.md)
+- [The checks from outside, a third time](checks-from-outside-a-third-time.md): what the promise check had let pass, and writers that race closes.
 - [Q1: a question was done without its answers](q1-a-question-was-done-without-its-answers.md): a stream that a depot's log does not mention is closed as far as its others.
 - [Q1: a question was empty while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)

@@ -150,7 +150,10 @@ class Judge:
         timeline, version = program.timeline, program.versions.get(number)
         if not self.expect(version, "A7 V1", "an answer bears a version that is not listed", *where):
             return []
-        found = timeline.derivations(row, version.after, version.through) or timeline.handed_to(row, version.after, version.through)
+        found = timeline.derivations(row, version.after, version.through)
+        # A row that is handed over is owed by the earlier version's time, even if this one derives it again later.
+        first = min((time_or(derivation.stamp, -inf) for derivation in found), default=inf)
+        found = found + [handed for handed in timeline.handed_to(row, version.after, version.through) if handed.stamp < first]
         if not found and version.after == timeline.start:
             found = timeline.before_start(row, version.shape, version.k)
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])

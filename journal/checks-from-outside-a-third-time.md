@@ -1,0 +1,63 @@
+# The checks from outside, a third time
+
+Someone who wrote none of the product's code read the promise check for excuses, extended it, and ran it. Three fleets ran at a time, with a load of 70 to 190 on 32 cores. Every run is listed.
+[The earlier runs](checks-from-outside-a-second-time.md) have an entry of their own.
+
+## What they found
+
+No fact was lost, and no answer was false.
+
+| finding | state |
+| --- | --- |
+| A depot's node took over 8 s to answer (F8). It waits up to 4 s for the catalog about a token that it does not know, and then 4 s more for its partner | new, and reported. With the tally nodes paused for a new node's first 5 s, the slowest replies of three depots took 6.5 to 8.3 s. With no pause they took 4.2 to 4.4 s |
+| A question with no `through` was done through no time, while a depot joined (Q1) | known, and fixed in 4849cb36. The judge had accepted that |
+| A count over `hop` windows waited too long (B7, P9) | known, and fixed in 28bba7b8 |
+| `backup` gave up with "HTTP connect timed out" at a node that served (F16), and so the `restore` from it failed too (F14) | seen once, at a load of over 120, and not reproduced. The command tries once, and allows 3 s to connect |
+
+## What the check had let pass
+
+| it accepted | now |
+| --- | --- |
+| Any parcel in the open, anywhere, once `why` had been asked about one that is in no answer. That was so in most runs | only the parcels that were asked about |
+| Any refusal of a question, any `through` that the fleet chose, an answer twice, and other times than were asked for if facts expire | each is judged. Questions are also put while a depot joins |
+| Any 409 for a replacement or a table | it must name a later time, which some fact, close or version explains |
+| An empty `held`, and any stored facts as the reasons of `why` | rows that wait only for the silent depot must be listed, and refuted ones not. The facts must decide |
+| A refused page, and pages that name no time | both are findings |
+| 503 for ever to `ask`, `why`, `waiting` and `held` | each must succeed in the end |
+| A depot that is never told that it may be switched off | it has 30 s |
+| Whatever a question left behind, since the list of programs does not show questions | their seals must get 410, and the twins must be empty once every program is removed |
+| Nodes that end with different versions of a row, a `progress` that passes a close and loses no answer, and an answer after its `expired` | each is a finding |
+
+Its scanners repeat every call and never race their own closes, so they could not show a batch that is stored in part, or a fact behind a close. No program read a `_late` stream, or had several outputs.
+The three `races` scenarios do all that. Four more try `handover=false`, and mix faults that had been tried only apart.
+
+There are 37 new forgeries. Each was caught, as were the 20 older ones of `retention`, `clocks` and `dates`. The other older ones were not run again.
+
+## The runs
+
+| build | seed | scenarios | result |
+| --- | --- | --- | --- |
+| f5929b0c | 900 | `disks`, `clocks`, `roster`, `write-off`, `restores`, `versions`, `retention`, `connectors`, `secure`, `wall`, with the check as it was | no finding |
+| f5929b0c | 900 | `unusual`, `unusual-expiry`, `moves`, with the check as it was | **failed:** `hop` in the first two, and the backup |
+| f5929b0c | 900 | `limits`, `history`, `memory`, `upgrade` from 08e68a77 | no finding |
+| f5929b0c | 900 | `dates` | **failed:** the question of Q1, and a fault of the check |
+| f5929b0c | 901, 902 | `races` for 40 s, `races-wall` | no finding |
+| f5929b0c | 903 | `roster-expiry` | **failed:** a fault of the check |
+| 034b82b2 | 904 | the three `races`, `disks-expiry`, `no-handover`, `clocks`, `dates`, `retention`, `versions`, `restores`, `roster`, `moves` | no finding |
+| 034b82b2 | 904 | `unusual-dates`, `pair` | **failed:** `hop`; the 8 s of F8 |
+| 0234190d | 905 | `upgrade` from 08e68a77, `restores`, `no-handover`, `roster-expiry`, `disks-expiry`, `write-off`, `versions`, `races` | no finding |
+| b85bb597 | 906 | `connectors`, `restores` | no finding |
+| b85bb597 | 906 | `unusual` | **failed:** a fault of the check. `hop` waited no longer than it needs |
+
+Every promise was exercised in some run. `large` and `calm` were not run. [What the check leaves out](../docs/long-checks.md#what-it-takes-on-trust-and-leaves-out) is listed with it.
+
+## Faults of the checks
+
+Nobody else has read these changes yet.
+
+| the check | now |
+| --- | --- |
+| A 409 named a time 5.5 s ahead, and was called unexplained. A subscriber had had an answer with that need, which waited only for a depot that had left | After a close for ever, the bound is longer by the longest wait |
+| The last question read facts that had expired, since its `start` was counted from too early a moment. Its 422 was right | It is counted from the last close |
+| The judge called a need too large that came from a hand-over, since the new rules derive the row again 1.5 s later with no need. Yet it demanded the row by the hand-over's time | It takes a hand-over's need too, but only if that comes before every derivation of the version's own |
+| The forgery of an empty `held` was missed, since the silence ended in the millisecond of the last look | That millisecond counts as silent |
