@@ -31,7 +31,7 @@ No fact was lost, and no answer was false.
 Its scanners repeat every call and never race their own closes, so they could not show a batch that is stored in part, or a fact behind a close. No program read a `_late` stream, or had several outputs.
 The three `races` scenarios do all that. Four more try `handover=false`, and mix faults that had been tried only apart.
 
-There are 37 new forgeries. Each was caught, as were the 20 older ones of `retention`, `clocks` and `dates`. The other older ones were not run again.
+There are 37 new forgeries. Each was caught, as were 67 older ones, of `retention`, `clocks`, `dates`, `unusual` and `calm`. One of `calm` found nothing to forge. The other older ones were not run again.
 
 ## The runs
 
@@ -48,8 +48,9 @@ There are 37 new forgeries. Each was caught, as were the 20 older ones of `reten
 | 0234190d | 905 | `upgrade` from 08e68a77, `restores`, `no-handover`, `roster-expiry`, `disks-expiry`, `write-off`, `versions`, `races` | no finding |
 | b85bb597 | 906 | `connectors`, `restores` | no finding |
 | b85bb597 | 906 | `unusual` | **failed:** a fault of the check. `hop` waited no longer than it needs |
+| b85bb597 | 907 | `calm` for 40 s | no finding |
 
-Every promise was exercised in some run. `large` and `calm` were not run. [What the check leaves out](../docs/long-checks.md#what-it-takes-on-trust-and-leaves-out) is listed with it.
+Every promise was exercised in some run. `large` was not run. [What the check leaves out](../docs/long-checks.md#what-it-takes-on-trust-and-leaves-out) is listed with it.
 
 ## Faults of the checks
 
