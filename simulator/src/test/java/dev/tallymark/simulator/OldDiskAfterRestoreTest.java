@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A site has gone on from an earlier copy of its log, and has so forgotten the terms of its last
@@ -46,6 +47,57 @@ class OldDiskAfterRestoreTest {
     site("d000").forEach(member -> fleet.member(member).start());
 
     assertThatLaterFactsSurvive(node, asBackup ? asRestored(old) : old);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void norDoesABackupWithAnEntryThatWasLostWhenBothMachinesWereRolledBack(String node) {
+    assertThatLaterFactsSurvive(node, asRestored(rollBackPastAnEntry(node)));
+  }
+
+  @Test
+  void anOwnerWithSuchABackupGivesWayToAReplicaThatStillRuns() {
+    FakeDisk.Copy old = rollBackPastAnEntry("d000-a");
+    fleet.settle();
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.scan("late", "d000", 4 * HOUR, "delivered");
+    fleet.settle();
+    fleet.member("d000-a").restore(asRestored(old));
+    fleet.member("d000-a").start();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("early", "d000", HOUR));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, d000-b", "d000-b, d000-a"})
+  void aBackupThatTheTwinsBearOutReplacesAnOldDiskWithAnotherEnd(String old, String restored) {
+    FakeDisk.Copy otherEnd = rollBackPastAnEntry(old);
+    for (int restart = 0; restart < 5; restart++) {
+      fleet.settle();
+      fleet.member("d000-a").crash();
+      fleet.member("d000-a").start();
+    }
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.settle();
+    fleet.member(restored).restore(asRestored(fleet.member(restored).disk().copy()));
+    fleet.member(old).restore(otherEnd);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).contains(List.of("late", "d000", 3 * HOUR));
+  }
+
+  /** Returns a disk with that entry. No twin has seen it, and nothing marks the machines. */
+  private FakeDisk.Copy rollBackPastAnEntry(String node) {
+    FakeDisk.Copy image = backUpAndRestart();
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
+    FakeDisk.Copy old = fleet.member(node).disk().copy();
+    site("d000").forEach(member -> fleet.member(member).restore(image));
+    connect.run();
+    site("d000").forEach(member -> fleet.member(member).start());
+    return old;
   }
 
   /** A mutant can name only a test with no parameters. */

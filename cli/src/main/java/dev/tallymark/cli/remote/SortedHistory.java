@@ -22,6 +22,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -30,6 +31,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -52,6 +54,7 @@ final class SortedHistory {
    * @param filesRead the runs have all rows of so many files, and {@code rowsRead} of the next
    * @param sentBefore once the greatest {@code long}, some fleet has had every row, and its depots
    *     may close by the clock already
+   * @param lookups those that the runs rest on. An earlier build did not note them.
    */
   record Progress(
       String inputs,
@@ -60,7 +63,11 @@ final class SortedHistory {
       long rows,
       List<String> runs,
       List<String> depots,
-      long sentBefore) {}
+      long sentBefore,
+      @Nullable List<Lookup> lookups) {}
+
+  /** The columns that the catalog confirmed, for a header with names that a depot did not know. */
+  record Lookup(String stream, List<String> header, String columns) {}
 
   /** As {@link Rows.NewestColumns}, for any stream. */
   @FunctionalInterface
@@ -79,6 +86,7 @@ final class SortedHistory {
   private final Limits limits;
   private final List<Input> inputs = new ArrayList<>();
   private final List<Dated> unsorted = new ArrayList<>();
+  private final Set<Lookup> lookups = new LinkedHashSet<>();
   private long unsortedChars;
   private Progress progress;
 
@@ -102,7 +110,7 @@ final class SortedHistory {
       progress =
           saved != null && saved.inputs.equals(digest)
               ? saved
-              : new Progress(digest, 0, 0, 0, List.of(), List.of(), Long.MIN_VALUE);
+              : new Progress(digest, 0, 0, 0, List.of(), List.of(), Long.MIN_VALUE, List.of());
     } catch (IOException e) {
       throw Failure.ofFile(directory, e);
     }
@@ -116,6 +124,9 @@ final class SortedHistory {
   void sort(char delimiter, Consumer<String> tell) throws InterruptedException {
     Path current = work;
     try {
+      if (!hasSameColumns()) {
+        deleteRows();
+      }
       for (int file = progress.filesRead; file < inputs.size(); file++) {
         current = inputs.get(file).file;
         read(file, file == progress.filesRead ? progress.rowsRead : 0, delimiter, tell);
@@ -131,6 +142,25 @@ final class SortedHistory {
     } catch (UncheckedIOException e) {
       throw Failure.ofFile(work, requireNonNull(e.getCause()));
     }
+  }
+
+  /** A column that was left out may have been added since, and the depot may not know that yet. */
+  private boolean hasSameColumns() throws InterruptedException {
+    if (progress.lookups == null) {
+      return false;
+    }
+    for (Lookup earlier : progress.lookups) {
+      if (!lookUp(earlier.stream, earlier.header).toString().equals(earlier.columns)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private JsonNode lookUp(String stream, List<String> header) throws InterruptedException {
+    JsonNode columns = newest.of(stream, header);
+    lookups.add(new Lookup(stream, header, columns.toString()));
+    return columns;
   }
 
   SortedRun open() throws IOException {
@@ -223,7 +253,7 @@ final class SortedHistory {
             input.file.toString().endsWith(".gz")
                 ? new WholeGzip(raw)
                 : Channels.newInputStream(raw)) {
-      new Rows(input.file.toString(), columns, header -> newest.of(input.stream, header), sink)
+      new Rows(input.file.toString(), columns, header -> lookUp(input.stream, header), sink)
           .read(new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder())), delimiter);
     }
   }
@@ -295,7 +325,16 @@ final class SortedHistory {
       long sentBefore)
       throws IOException {
     boolean otherRuns = !runs.equals(progress.runs);
-    progress = new Progress(progress.inputs, filesRead, rowsRead, rows, runs, depots, sentBefore);
+    progress =
+        new Progress(
+            progress.inputs,
+            filesRead,
+            rowsRead,
+            rows,
+            runs,
+            depots,
+            sentBefore,
+            List.copyOf(lookups));
     FleetDir.writeJson(progressFile(), progress);
     if (otherRuns) {
       deleteRunsBut(runs);

@@ -74,6 +74,23 @@ class SortedHistoryTest {
   }
 
   @Test
+  void andWhenAColumnThatWasLeftOutHasBeenAddedThoughTheDepotHasNotHeardSo() throws Exception {
+    write("scan/a.csv", "depot,at,kg\nd0,5,7\n");
+    open().sort(',', _ -> {});
+    JsonNode grown =
+        Json.MAPPER.readTree(
+            COLUMNS.toString().replace("]", ", {\"name\": \"kg\", \"type\": \"number\"}]"));
+
+    SortedHistory second = open(grown);
+    second.sort(',', _ -> {});
+
+    try (SortedRun rows = second.open()) {
+      assertThat(rows.next()).extracting(it -> it.row().fact()).asString().contains("\"kg\":7");
+      assertThat(rows.next()).isNull();
+    }
+  }
+
+  @Test
   void aFolderThatIsNoStreamIsNotPassedOver() throws Exception {
     write("scan/a.csv", "depot,at\nd0,5\n");
     write("scans/b.csv", "depot,at\nd0,4\n");
@@ -101,11 +118,15 @@ class SortedHistoryTest {
   }
 
   private SortedHistory open() {
+    return open(COLUMNS);
+  }
+
+  private SortedHistory open(JsonNode confirmed) {
     return new SortedHistory(
         directory,
         directory.resolve(".sorted"),
         Map.of("scan", COLUMNS, "move", COLUMNS),
-        (_, _) -> COLUMNS,
+        (_, _) -> confirmed,
         new SortedHistory.Limits(600, 3));
   }
 

@@ -106,12 +106,7 @@ final class Reconcile extends Session {
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
     boolean theirsIsStronger = Claim.STRENGTH.compare(theirs, mine) > 0;
-    // Terms go back if a site goes on from old disks. So a copy that has all of the other, and
-    // more, is taken whatever its term. At worst, calls whose outcome was unknown take effect.
-    boolean theirsIsBest =
-        theirsIsStronger
-            ? !(areWholeCopies(mine, theirs) && self.goesFurtherThan(theirs.end()))
-            : areWholeCopies(mine, theirs) && state.goesFurther();
+    boolean theirsIsBest = prefersTheirs(mine, theirs, state);
     Claim best = theirsIsBest ? theirs : mine;
     if (registered.isPresent() && best.log() != registered.getAsLong()) {
       listener.lost(NO_LOG);
@@ -136,7 +131,7 @@ final class Reconcile extends Session {
     boolean vouchedFor =
         (!self.isRestored() && !theirsIsStronger)
             || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0);
-    if (!vouchedFor) {
+    if (!vouchedFor && theirsIsBest) {
       self.markRestored(true);
     }
     boolean creating = best.log() == Log.UNNAMED;
@@ -159,6 +154,28 @@ final class Reconcile extends Session {
                   afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor));
                 }));
     catchUp.proceed();
+  }
+
+  /**
+   * Terms go back if a site goes on from earlier copies, so the stronger claim may be the older.
+   */
+  private boolean prefersTheirs(Claim mine, Claim theirs, Message.State state) {
+    int order = Claim.STRENGTH.compare(theirs, mine);
+    if (!areWholeCopies(mine, theirs) || mine.end().equals(theirs.end())) {
+      return order > 0;
+    }
+    // A copy that has all of the other is never the worse. At worst, calls whose outcome was
+    // unknown take effect.
+    if (state.goesFurther() || self.goesFurtherThan(theirs.end())) {
+      return state.goesFurther();
+    }
+    // A restored copy does not replace one that may be live by its term alone. The owner holds its
+    // own against the twins first, and takes the other only if its own lacks something.
+    boolean isContested =
+        self.isRestored() ? order < 0 && !state.restored() : order > 0 && state.restored();
+    return isContested
+        ? self.oldCopies.lacking().isPresent() || mine.end().position() < peers.committed()
+        : order > 0;
   }
 
   private static boolean areWholeCopies(Claim one, Claim other) {
