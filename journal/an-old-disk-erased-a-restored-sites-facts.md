@@ -6,14 +6,22 @@
 
 **The cause.** Of two copies, the one with the later term wins. Each restart raises the term, and a restore takes it back to that of the backup, or to 1. So copies from before the restore outweighed the live log.
 
-**The fix** has two parts.
+**The fix** has three parts.
 - A pair that goes on from a restored log first has the catalog start a new epoch. Its terms are above all earlier ones.
 - A whole copy that has all of the other, and more, is taken whatever its term. That covers machines that were rolled back with no mark of a restore, and sites that an earlier build restored. The extra entries were either committed, or are calls whose outcome was unknown.
+- If two whole copies end differently, and only the stronger is marked as restored, the owner holds its own against all twins before either is touched. It takes the other only if its own lacks something. This part came after the attempt below.
 
 **The test.** The cases of `OldDiskAfterRestoreTest` fail without the fix, and each part has a mutant.
 
-**What it cost.** A restore makes one change to the catalog, and asks the twins twice. `Hello` and `State` each have one more field at their end, which earlier builds ignore. Beside such a build, an owner does not learn that its replica's copy goes further.
+**What it cost.** A restore makes one change to the catalog, and asks the twins twice. `Hello` and `State` each have one more field at their end, which earlier builds ignore. Beside such a build, an owner does not learn that its replica's copy goes further. A backup that ends differently from its live partner now waits for the catalog and every twin.
 
 **Tried by a tester.** On real processes, the fix as first written held with a node killed as the new epoch began, at a depot that had left, with old disks that were longer than the live log, and through a rolling upgrade.
 It did not hold where the old copy had an entry that the live log lacked, and the live terms were not above its own: after both machines were rolled back whole, or after the catalog too was restored from before a failover.
 The whole owner then cut its log back at its next start, and 100 of 101 facts were on neither disk, in both runs of each case.
+
+## What is open
+
+Suppose that both machines were rolled back whole, past an entry that no twin had seen, and that the site went on. If one machine is then put back whole to a snapshot with that entry, it bears no mark and can have the later term.
+That looks just like the usual case, in which the stronger copy is live and the weaker is an old disk with an entry that was never committed. The usual case must heal without the tally nodes, and must keep facts that they have not seen yet, so the twins cannot decide it.
+Terms from the time of day would tell the two apart, but then an old copy that had run while cut off would always replace a newer disk that is brought back. `norDoesASnapshotOfAWholeMachineWithSuchAnEntry` shows it.
+By reading, a marked copy in the owner also still wins in that history, if no twin has seen any of the entries in which the two differ.

@@ -56,6 +56,12 @@ class OldDiskAfterRestoreTest {
   }
 
   @Test
+  @KnownBug("an old copy")
+  void norDoesASnapshotOfAWholeMachineWithSuchAnEntry() {
+    assertThatLaterFactsSurvive("d000-b", rollBackPastAnEntry("d000-b"));
+  }
+
+  @Test
   void anOwnerWithSuchABackupGivesWayToAReplicaThatStillRuns() {
     FakeDisk.Copy old = rollBackPastAnEntry("d000-a");
     fleet.settle();
