@@ -189,7 +189,9 @@ final class Survey {
       List<String> ahead =
           strangers.keySet().stream()
               .filter(
-                  node -> !herald.audience().contains(node) && strangers.get(node) > copy.version())
+                  node ->
+                      !herald.audience().contains(node)
+                          && strangers.getOrDefault(node, 0L) > copy.version())
               .toList();
       if (!ahead.isEmpty()) {
         pull(ahead.get(host.random().nextInt(ahead.size())));
