@@ -190,6 +190,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
+- [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
+- [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
+- [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
+- [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
+- [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)
+- [A filter took NaN for the largest number](a-filter-took-nan-for-large.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
 - [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)

@@ -194,7 +194,7 @@ class Client:
                                 seen.popitem(last=False)
                             yield _answer(data)
                         elif kind == "expired" and data["through"] > max(progress, gone_at_first):
-                            if progress > -float("inf") and progress >= gone_at_first:
+                            if cursor is not None:
                                 raise Expired(data["through"])
                             gone_at_first = data["through"]
                             _warn(f"the answers of {name} up to {gone_at_first} have expired")

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,8 @@ final class DepotWitness {
   private final String group;
   private final Map<String, Uuid> written = new HashMap<>();
   private long renewedAt = System.nanoTime();
+  private @Nullable Uuid signature;
+  private boolean keepsSignature;
 
   DepotWitness(DepotClient depot, String group) {
     this.depot = depot;
@@ -41,6 +44,38 @@ final class DepotWitness {
     }
   }
 
+  /**
+   * What the source puts into its commits, so that the source of another fleet does not take them
+   * for its own. The depot has it first. It is empty while the depot cannot keep it.
+   */
+  Optional<String> signature() throws InterruptedException {
+    if (signature == null) {
+      signature = Uuid.randomUuid();
+      write(keyOf(signature.toString()), signature);
+      keepsSignature = read(keyOf(signature.toString())).isPresent();
+    }
+    return keepsSignature ? Optional.of(signature.toString()) : Optional.empty();
+  }
+
+  /** Goes on with the signature of an earlier commit, unless the depot does not know it. */
+  boolean adoptSignature(String found) throws InterruptedException {
+    if (signature != null && signature.toString().equals(found)) {
+      return true;
+    }
+    if (read(keyOf(found)).isEmpty()) {
+      return false;
+    }
+    signature = Uuid.fromString(found);
+    keepsSignature = true;
+    written.put(keyOf(found), signature);
+    return true;
+  }
+
+  /** No topic has such a name. */
+  private static String keyOf(String signature) {
+    return "/" + signature;
+  }
+
   /** The depot may have been upgraded, or restored from a backup, since it was told. */
   void renew() throws InterruptedException {
     if (System.nanoTime() - renewedAt > RENEW_NANOS) {
@@ -48,6 +83,7 @@ final class DepotWitness {
       for (var topic : Map.copyOf(written).entrySet()) {
         write(topic.getKey(), topic.getValue());
       }
+      keepsSignature = signature != null && read(keyOf(signature.toString())).isPresent();
     }
   }
 

@@ -47,6 +47,7 @@ final class Partitions {
   private final TopicIds earlier;
   private final DepotWitness witness;
   private final List<String> topics;
+  private final TopicSettings settings;
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Map<TopicPartition, Long> marks = new HashMap<>();
 
@@ -71,6 +72,7 @@ final class Partitions {
     this.admin = admin;
     this.consumer = consumer;
     this.topics = topics;
+    settings = new TopicSettings(admin, topics);
   }
 
   /**
@@ -88,6 +90,7 @@ final class Partitions {
                   asked.put(
                       new TopicPartition(topic.name(), one.partition()), OffsetSpec.latest()));
     }
+    settings.refresh();
     adopt(asked.keySet());
     // A broker whose news is old may leave out a partition that is known already.
     marks.keySet().forEach(one -> asked.put(one, OffsetSpec.latest()));
@@ -159,7 +162,7 @@ final class Partitions {
     }
   }
 
-  /** Returns if every partition's leader replies. From any thread. */
+  /** Returns if every partition's leader replies, and can take records. From any thread. */
   void probe() throws InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
     known.forEach(partition -> asked.put(partition, OffsetSpec.latest()));
@@ -167,6 +170,7 @@ final class Partitions {
       throw new KafkaException("no partition is known yet");
     }
     var _ = await(admin.listOffsets(asked).all());
+    settings.requireWritable();
   }
 
   private static Stop madeAgain(String topic) {
@@ -175,7 +179,7 @@ final class Partitions {
             + " was deleted and made again, so facts may be lost. To go on without them, reset the group's offsets to the earliest.");
   }
 
-  private void adopt(Set<TopicPartition> all) {
+  private void adopt(Set<TopicPartition> all) throws InterruptedException {
     var fresh = new HashSet<>(all);
     fresh.removeAll(marks.keySet());
     if (fresh.isEmpty()) {
@@ -190,9 +194,15 @@ final class Partitions {
         if (MADE_AGAIN.equals(offset.metadata())) {
           throw madeAgain(partition.topic());
         }
+        String[] markAndSignature = offset.metadata().split(" ", 2);
+        if (markAndSignature.length > 1 && !witness.adoptSignature(markAndSignature[1])) {
+          throw new Stop(
+              "The group's offsets of %s were committed for another fleet or depot, so this depot may lack the records before them. Give each source its own --group. If the other is gone for good, reset the group's offsets to the earliest."
+                  .formatted(partition.topic()));
+        }
         consumer.seek(partition, offset);
         readEpochs.put(partition, offset.leaderEpoch());
-        time(offset.metadata()).ifPresent(mark -> mark(partition, mark));
+        time(markAndSignature[0]).ifPresent(mark -> mark(partition, mark));
       } else {
         // Not the earliest that is left: Kafka may have deleted records, and forgotten the group.
         consumer.seek(partition, 0);
@@ -202,7 +212,12 @@ final class Partitions {
 
   ConsumerRecords<byte[], byte[]> poll() throws IOException, InterruptedException {
     try {
+      var compacted = new HashMap<TopicPartition, Long>();
+      marks.keySet().stream()
+          .filter(partition -> settings.isCompacted(partition.topic()))
+          .forEach(partition -> compacted.put(partition, consumer.position(partition)));
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      compacted.forEach((partition, from) -> requireNoGap(records, partition, from));
       records
           .nextOffsets()
           .forEach((partition, next) -> readEpochs.put(partition, next.leaderEpoch()));
@@ -212,6 +227,17 @@ final class Partitions {
     } catch (OffsetOutOfRangeException e) {
       var _ = survey(); // It stops in its own way if the topic is another.
       throw gone(e);
+    }
+  }
+
+  /** Compaction deletes records with no error. The gap looks like that of a transaction. */
+  private static void requireNoGap(
+      ConsumerRecords<byte[], byte[]> records, TopicPartition partition, long from) {
+    if (records.nextOffsets().get(partition) instanceof OffsetAndMetadata next
+        && next.offset() - from > records.records(partition).size()) {
+      throw new Stop(
+          "%s is compacted, and lacks records between the offsets %d and %d, so facts may be lost. To go on without them, set the topic's cleanup.policy to delete."
+              .formatted(partition, from, next.offset()));
     }
   }
 
@@ -259,9 +285,10 @@ final class Partitions {
   }
 
   /** Only when the depot has acknowledged all that {@link #poll} has handed over. */
-  void commit() {
+  void commit() throws InterruptedException {
+    String signed = witness.signature().map(signature -> " " + signature).orElse("");
     var now = new HashMap<TopicPartition, OffsetAndMetadata>();
-    marks.forEach((partition, mark) -> now.put(partition, place(partition, mark.toString())));
+    marks.forEach((partition, mark) -> now.put(partition, place(partition, mark + signed)));
     if (!now.equals(committed) || System.nanoTime() - committedAt > RECOMMIT_NANOS) {
       consumer.commitSync(now);
       committed = now;

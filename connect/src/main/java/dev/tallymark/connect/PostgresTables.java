@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tallymark.client.AnswerQuery;
 import dev.tallymark.client.Event;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -110,13 +111,13 @@ final class PostgresTables {
             update %s._progress set cursor = ?, updated_at = now(),
               complete_through = greatest(complete_through, ?::timestamptz),
               expired_through = greatest(expired_through, ?::timestamptz)
-            where program = ? and cursor is distinct from ?
+            where table_name = any(?) and cursor is distinct from ?
             """
                 .formatted(schema))) {
       update.setString(1, page.next());
       setTime(update, 2, page.json().path("through").longValueOpt());
       setTime(update, 3, page.json().path("expired_through").longValueOpt());
-      update.setString(4, program);
+      update.setArray(4, ownTables());
       update.setString(5, page.next());
       update.executeUpdate();
     }
@@ -136,13 +137,18 @@ final class PostgresTables {
     }
     try (PreparedStatement update =
         database.prepareStatement(
-            "update %s._progress set written_off = ?::jsonb where program = ? and not coalesce(written_off @> ?::jsonb, false)"
+            "update %s._progress set written_off = ?::jsonb where table_name = any(?) and not coalesce(written_off @> ?::jsonb, false)"
                 .formatted(schema))) {
       update.setString(1, writtenOff.toString());
-      update.setString(2, program);
+      update.setArray(2, ownTables());
       update.setString(3, writtenOff.toString());
       update.executeUpdate();
     }
+  }
+
+  /** An earlier program of this name may have left tables of other outputs. */
+  private Array ownTables() throws SQLException {
+    return database.createArrayOf("text", outputs.keySet().stream().map(this::tableName).toArray());
   }
 
   /** Makes sure that the output's table is this program's, and returns its cursor. */

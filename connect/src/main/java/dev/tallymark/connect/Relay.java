@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +44,10 @@ final class Relay {
   /** Answers up to this time had expired before the sink first began, so it never owed them. */
   private volatile long goneAtFirst = Long.MIN_VALUE;
 
-  /** Whether it has had progress beyond that, in this run or an earlier one. */
+  /** Whether it has had any event, in this run or an earlier one. */
   private volatile boolean underWay;
+
+  private volatile boolean hasLostAnswers;
 
   /** Returns only if the program can have no more answers. */
   void run(Sink sink) throws IOException, InterruptedException {
@@ -53,15 +56,16 @@ final class Relay {
             ? Optional.of(Files.readString(file).strip()).filter(text -> !text.isEmpty())
             : Optional.empty();
     underWay = saved.isPresent();
+    var earlier = new EarlierExpiry(underWay ? List.of() : fleet.talliesInTurn(), program);
     var options = new Subscription.Options(2, saved, REMEMBERED);
     try (Subscription answers =
-        fleet.tallies().subscribe(program, options, event -> take(event, sink))) {
+        fleet.tallies().subscribe(program, options, event -> take(event, sink, earlier))) {
       for (boolean over = false; !over; ) {
         Thread.sleep(SAVE_MILLIS);
         Optional<IOException> failure = answers.failure();
         over = answers.through() == Long.MAX_VALUE;
-        // A restart must not take what was gone at first for a loss.
-        boolean worthSaving = goneAtFirst == Long.MIN_VALUE || answers.through() >= goneAtFirst;
+        // A restart must not take what was gone at first for a loss, nor a loss for that.
+        boolean worthSaving = answers.through() >= goneAtFirst || hasLostAnswers;
         Optional<String> cursor = answers.cursor();
         sink.flush();
         if (worthSaving && !cursor.equals(saved)) {
@@ -82,12 +86,13 @@ final class Relay {
     LOG.info("every depot has closed for ever, and all answers of {} are delivered", program);
   }
 
-  private void take(Event event, Sink sink) {
+  private void take(Event event, Sink sink, EarlierExpiry earlier) {
     try {
       if (event instanceof Event.Answer answer) {
         sink.send(program, answer);
       } else if (event instanceof Event.Expired(long through)) {
-        if (underWay) {
+        if (underWay && through > Math.max(goneAtFirst, earlier.through())) {
+          hasLostAnswers = true;
           throw new Stop(
               "The answers of %s up to %s have expired, and this sink may not have had them all. To go on without them, delete %s."
                   .formatted(program, Instant.ofEpochMilli(through), file));
@@ -97,9 +102,8 @@ final class Relay {
             "the answers of {} up to {} had expired before this sink began",
             program,
             Instant.ofEpochMilli(through));
-      } else if (event instanceof Event.Progress progress && progress.through() >= goneAtFirst) {
-        underWay = true;
       }
+      underWay = true;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new Stop("Interrupted before an answer was delivered.");

@@ -51,6 +51,41 @@ class SinksTest {
   }
 
   @Test
+  void norDoesThatOfANewSinkThatHasHadAnswersButNoProgress() throws Exception {
+    Path cursor = temp.resolve("cursor");
+    URI node = nodeThatHadExpiredThrough(Long.MIN_VALUE);
+
+    assertThatThrownBy(() -> relay(cursor, node)).rootCause().hasMessageContaining("have expired");
+    assertThat(cursor).hasContent("1");
+  }
+
+  @Test
+  void aRestartDoesNotTakeSuchALossForWhatWasGoneAtFirst() throws Exception {
+    Path cursor = temp.resolve("cursor");
+    String events = event("expired", "0", "{'through': 1}") + event("answer", "1", answer("O"));
+    URI node = nodes.start(_ -> Reply.stream(events + AFTER_A_LOSS));
+
+    assertThatThrownBy(() -> relay(cursor, node)).rootCause().hasMessageContaining("have expired");
+    assertThat(cursor).hasContent("1");
+  }
+
+  @Test
+  void whatSomeNodeHadLetExpireBeforeANewSinkBeganIsNoLoss() throws Exception {
+    relay(temp.resolve("cursor"), nodeThatHadExpiredThrough(5));
+
+    assertThat(sent).hasSize(2);
+  }
+
+  private URI nodeThatHadExpiredThrough(long time) throws Exception {
+    String page = "{'answers': [], 'more': false, 'next': 'c', 'expired_through': " + time + "}";
+    return nodes.start(
+        request ->
+            request.target().contains("/rows")
+                ? Reply.ok(page)
+                : Reply.stream(event("answer", "1", answer("O")) + AFTER_A_LOSS));
+  }
+
+  @Test
   void pagesComeFromANodeThatHasNews() throws Exception {
     String page = "{'answers': [%s], 'more': false, 'next': 'c'}";
     URI cutOff = nodes.start(_ -> Reply.ok(page.formatted("")));
@@ -82,7 +117,10 @@ class SinksTest {
   }
 
   private void relay(Path cursor) throws Exception {
-    URI node = nodes.start(_ -> Reply.stream(AFTER_A_LOSS));
+    relay(cursor, nodes.start(_ -> Reply.stream(AFTER_A_LOSS)));
+  }
+
+  private void relay(Path cursor, URI node) throws Exception {
     Path token = Files.writeString(temp.resolve("token"), "token");
     CommandLine.populateCommand(
             new Relay(),

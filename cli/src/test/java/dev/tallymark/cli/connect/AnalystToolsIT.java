@@ -200,6 +200,21 @@ class AnalystToolsIT {
       tally.insist("DELETE", MISSING, "");
       tally.insist("PUT", MISSING, program("missing"));
       assertThat(sink.lastWords()).containsPattern("another program|no program|been removed");
+
+      tally.insist("DELETE", MISSING, "");
+      tally.insist("PUT", MISSING, program("missing").replace("missing", "lost")).is(201);
+      cluster.closeAll(9 * DAY);
+      String claims =
+          "select table_name from tallymark._progress where complete_through = to_timestamp(%d)"
+              .formatted(9 * DAY / 1_000);
+      try (var _ =
+          new Connector(
+              temp, "postgres", "-c", cluster.dir(), "--program=missing", "--to", database.url())) {
+        Shell.eventually("the new program's progress", () -> !database.query(claims).isEmpty());
+      }
+      assertThat(database.query(claims))
+          .as("the tables that are said to be complete")
+          .containsExactly("missing_lost");
     }
   }
 

@@ -47,23 +47,41 @@ final class Broker implements AutoCloseable {
   final String address = freeAddress();
   final Admin admin;
   private final Path directory;
+  private final Uuid clusterId = Uuid.randomUuid();
   private Process process;
 
   Broker(Path directory) throws Exception {
     this.directory = Files.createDirectories(directory);
     Files.writeString(
         settings(), SETTINGS.formatted(address, freeAddress(), directory.resolve("data")));
+    format(settings());
+    process = java("kafka.Kafka", settings().toString());
+    admin = Admin.create(Map.of("bootstrap.servers", address));
+  }
+
+  private void format(Path settings) throws Exception {
     assertThat(
             java(
                     "kafka.tools.StorageTool",
                     "format",
-                    "--cluster-id=" + Uuid.randomUuid(),
-                    "--config=" + settings())
+                    "--cluster-id=" + clusterId,
+                    "--config=" + settings)
                 .waitFor())
         .as(Files.readString(directory.resolve("log")))
         .isZero();
-    process = java("kafka.Kafka", settings().toString());
-    admin = Admin.create(Map.of("bootstrap.servers", address));
+  }
+
+  /** Starts broker 1 of this cluster, which the caller must end. */
+  Process startSecond() throws Exception {
+    String own =
+        Files.readString(settings())
+            .replace("node.id=0", "node.id=1")
+            .replace("broker,controller", "broker")
+            .replaceFirst("listeners=.*", "listeners=PLAINTEXT://" + freeAddress())
+            .replaceFirst("log.dirs=.*", "$0-second");
+    Path settings = Files.writeString(directory.resolve("second.properties"), own);
+    format(settings);
+    return java("kafka.Kafka", settings.toString());
   }
 
   void kill() {

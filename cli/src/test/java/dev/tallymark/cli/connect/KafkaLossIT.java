@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +99,43 @@ class KafkaLossIT {
             site.start("kafka-source --depot d000 --topic aged=scan --closes marks --group aged")
                 .lastWords())
         .contains("no longer has");
+  }
+
+  @Test
+  void norAreThoseThatCompactionHasDeleted() throws Exception {
+    Map<String, String> settings =
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+    var topic = new NewTopic("compacted", 1, (short) 1).configs(settings);
+    site.broker.admin.createTopics(List.of(topic)).all().get();
+    String line = "kafka-source --depot d000 --topic compacted=scan --closes marks --group compact";
+    sendWithKey("compacted", "read", 1_000);
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("compact") == 1);
+    }
+    sendWithKey("compacted", "twice", 1_000);
+    sendWithKey("compacted", "twice", 2_000);
+    sendWithKey("compacted", "last", 3_000);
+    Shell.eventually("the compaction", () -> site.broker.read("compacted").size() == 3);
+
+    assertThat(site.start(line).lastWords()).contains("is compacted");
+    assertThat(site.broker.committed("compact")).isEqualTo(1);
+  }
+
+  @Test
+  void aSourceDoesNotGoOnFromTheOffsetsOfAnotherFleet() throws Exception {
+    site.topic("shared", 1);
+    send("shared", "read by a trial", 1_000);
+    String line = "kafka-source --depot d000 --topic shared=scan --closes marks --group shared";
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("shared") == 1);
+    }
+    HttpServer otherFleet = fakeNode("manual", new ArrayList<>());
+    try {
+      assertThat(site.start(line + " --url " + urlOf(otherFleet)).lastWords())
+          .contains("another fleet");
+    } finally {
+      otherFleet.stop(0);
+    }
   }
 
   @Test
@@ -359,6 +397,13 @@ class KafkaLossIT {
     try (var producer = site.broker.producer(Map.of())) {
       producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
     }
+  }
+
+  private void sendWithKey(String topic, String parcel, long at) throws Exception {
+    byte[] fact = scan(parcel, "d000", at).getBytes(UTF_8);
+    // Its timestamp must begin a new segment, since the last one is never compacted.
+    Thread.sleep(10);
+    site.producer.send(new ProducerRecord<>(topic, 0, parcel.getBytes(UTF_8), fact)).get();
   }
 
   /** Its time of day is far behind this machine's, and it has one reply to every call. */

@@ -145,6 +145,13 @@ class PartialResultsIT {
   }
 
   @Test
+  void soIsOneThatHasHadAnswersButNoProgress() throws Exception {
+    URI node =
+        nodes.start(_ -> Reply.stream(event("answer", "0", answer("P")) + EXPIRED + PROGRESS));
+    assertThat(python("list(fleet.subscribe('p', 7))", node)).last().asString().contains("Expired");
+  }
+
+  @Test
   void aPythonSubscriberLeavesANodeWithNoNews() throws Exception {
     URI cutOff = nodes.start(_ -> Reply.stream(""));
     URI well = nodes.start(_ -> Reply.stream(event("answer", "1", answer("P")) + PROGRESS));

@@ -26,7 +26,11 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
   /** One column compared with a constant. */
   record Condition(int column, String operator, Term constant) {
     boolean holds(List<Object> row) {
-      int order = compare(row.get(column));
+      Object value = row.get(column);
+      int order = compare(value);
+      if (!operator.equals("=") && !operator.equals("!=") && comparesNaN(value)) {
+        return false;
+      }
       return switch (operator) {
         case "=" -> order == 0;
         case "!=" -> order != 0;
@@ -35,6 +39,14 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         case ">" -> order > 0;
         default -> order >= 0;
       };
+    }
+
+    /** As in a rule, NaN equals itself, and is neither less nor greater than anything. */
+    private boolean comparesNaN(Object value) {
+      return constant instanceof Term.Numeric(long bits, Type type)
+          && type == Type.FLOAT
+          && (Double.isNaN(Double.longBitsToDouble(bits))
+              || Double.isNaN(Double.longBitsToDouble((Long) value)));
     }
 
     private int compare(Object value) {

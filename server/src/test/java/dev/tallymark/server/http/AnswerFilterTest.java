@@ -25,4 +25,13 @@ class AnswerFilterTest {
 
     assertThat(AnswerFilter.condition(WEIGHTS, "grams=" + written).holds(row)).isTrue();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<", "<=", ">", ">=", "=", "!="})
+  void notANumberIsOnlyUnequalToANumber(String operator) {
+    List<Object> row = List.of(Double.doubleToLongBits(Double.NaN));
+
+    assertThat(AnswerFilter.condition(WEIGHTS, "grams" + operator + "100").holds(row))
+        .isEqualTo(operator.equals("!="));
+  }
 }

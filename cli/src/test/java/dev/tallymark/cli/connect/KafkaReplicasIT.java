@@ -1,0 +1,49 @@
+package dev.tallymark.cli.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.cli.cluster.Shell;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One of two brokers is killed, so Kafka still serves reads, but takes no record. */
+class KafkaReplicasIT {
+  @Test
+  void theSourceDoesNotCloseOverTheProducersBacklog(@TempDir Path temp) throws Exception {
+    Files.writeString(
+        Files.createDirectories(temp.resolve("a fleet/config")).resolve("manual-depots.txt"),
+        "d000\n");
+    try (var site = new Site(temp, "--depots", 1, "--tallies", 1)) {
+      // The offsets and the ids of topics must be at the broker that stays.
+      site.topic("tallymark-sources", 1);
+      assertThat(site.broker.committed("any")).isZero();
+      Process second = site.broker.startSecond();
+      try {
+        Shell.eventually(
+            "both brokers", () -> site.broker.admin.describeCluster().nodes().get().size() == 2);
+        var topic =
+            new NewTopic("safe", Map.of(0, List.of(0, 1)))
+                .configs(Map.of("min.insync.replicas", "2"));
+        site.broker.admin.createTopics(List.of(topic)).all().get();
+        Connector source =
+            site.start(
+                "kafka-source --depot d000 --topic safe=scan --closes clock --allowance 8s --grace 5s");
+        Site.eventually(source, "a close", () -> site.closed("d000") > 0);
+
+        second.destroyForcibly().onExit().join();
+        long killedAt = System.currentTimeMillis();
+        Thread.sleep(25_000);
+
+        source.requireAlive();
+        assertThat(site.closed("d000")).isLessThan(killedAt);
+      } finally {
+        second.destroyForcibly().onExit().join();
+      }
+    }
+  }
+}

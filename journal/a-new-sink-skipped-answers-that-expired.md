@@ -1,0 +1,13 @@
+# A new sink skipped answers that expired while it ran
+
+**How it showed.** A new webhook sink had delivered 100 answers of a burst when its receiver went down, and the burst expired. The sink logged that those had expired before it began, and went on: 23,800 of 80,001 were delivered. That breaks C2.
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**The cause.** Until its first `progress`, a sink took every expiry for one that had happened before it began. Python's `subscribe` did the same. This is a relative of W15.
+
+**The fix.** Only the first event can say that. Each tally node lets answers expire by itself, so a new sink also asks every node how far that had come, and allows for the furthest. At a loss it saves its cursor, so that a restart stops too.
+
+**The test.** Three cases of `SinksTest`, and `PartialResultsIT.soIsOneThatHasHadAnswersButNoProgress`.
+
+**What it cost.** A new sink reads one page at each tally node. If it reads the oldest answers more slowly than they expire, it now stops.

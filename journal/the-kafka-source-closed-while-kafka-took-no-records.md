@@ -1,0 +1,13 @@
+# The Kafka source closed while Kafka took no records
+
+**How it showed.** One of two brokers was killed for 45 s, and the topic had `min.insync.replicas=2`. A producer kept its scan and tried again. The source closed 31 s past that scan, and `missing` gave a false alert. That breaks C1.
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**The cause.** The source took a reply from each leader for proof that Kafka was there. A leader also replies while it can commit nothing. This is a relative of W8.
+
+**The fix.** `TopicSettings.requireWritable` counts it as trouble if a partition has too few replicas in sync. So it does if one that counts as in sync is silent, since that stalls writes until Kafka drops it.
+
+**The test.** `KafkaReplicasIT`.
+
+**What it cost.** The source needs the right `DescribeConfigs` on its topics, and stops without it. It makes two more calls a second, and one to each follower. A follower that takes over 2 s to reply puts closes off by the grace. It takes about 3 s to notice a silent follower, so a shorter `--allowance` is not protected.

@@ -1,0 +1,13 @@
+# The Kafka source used another fleet's offsets
+
+**How it showed.** A trial fleet had read a topic. The real fleet's source then started with the same command, went on from the trial's offsets, and closed over the records before them. `missing` gave a false alert. That breaks C1.
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**The cause.** The default group is named after the depot, and nothing in a commit said whose it was.
+
+**The fix.** A source has its depot keep a random signature, and puts that into each commit. It stops at a commit whose signature its depot does not know. A reset of the offsets has none, and so accepts the change. So have the commits of earlier builds, which are still believed.
+
+**The test.** `KafkaLossIT.aSourceDoesNotGoOnFromTheOffsetsOfAnotherFleet`.
+
+**What it cost.** A commit's metadata is now a mark and a signature. An earlier build finds no mark in that, and waits for the next one.
