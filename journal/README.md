@@ -184,6 +184,10 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [`export` ended at a node that was behind](export-ended-at-a-node-that-was-behind.md): a node's last page passed for the end of the answers.
+- [Four fleet commands reported what they had not done](four-faults-of-the-fleet-commands.md): a restore went to the wrong disk, among others.
+- [`ingest` stores a row again once a column is added (open)](ingest-stores-a-row-again-after-a-new-column.md)
+- [A batch that got 413 was never split](a-batch-that-got-413-was-never-split.md)
 - [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)

@@ -1,6 +1,8 @@
 """The calls of an analyst, at whichever tally node answers."""
 
 import collections
+import contextlib
+import copy
 import datetime
 import http.client
 import json
@@ -19,6 +21,8 @@ SILENCE_SECONDS = 45
 WHY_SECONDS = 130
 # A node that is cut off still sends keep-alives, so one that has had no news for this long is left.
 QUIET_SECONDS = 9
+# How long a reading of pages waits for a node that is neither cut off nor behind.
+CATCH_UP_SECONDS = 10
 QUESTION_TRIES = 3
 REMEMBERED_ANSWERS = 1_000_000
 
@@ -55,7 +59,8 @@ class Answers(list):
     """The answers that were asked for, which are complete through the time `through`.
 
     These say what is left out, and are None otherwise: `start` (earlier answers), `since` (earlier
-    facts), `expired_through`, `suspended` (the reason) and `written_off` (the lost depots).
+    facts), `expired_through`, `suspended` (the reason), `written_off` (the lost depots) and `behind`
+    (each node that replied was cut off or behind).
     """
 
     def __init__(self, outputs, through):
@@ -63,6 +68,7 @@ class Answers(list):
         self.outputs = outputs
         self.through = through
         self.start = self.since = self.expired_through = self.suspended = self.written_off = None
+        self.behind = None
 
     def frame(self, relation=None):
         """One output as a pandas DataFrame, with times in UTC."""
@@ -133,10 +139,8 @@ class Client:
     def answers(self, name, relation=None, where=()):
         """A program's answers so far. `where` has conditions such as "depot=d007"."""
         query = {"relation": relation, "where": [where] if isinstance(where, str) else list(where)}
-        found, seen, page = None, set(), {"more": True, "next": None}
-        while page["more"]:
-            paging = {"limit": 10_000, "after": page["next"]}
-            page = self._call("GET", _program(name) + "/rows", {**query, **paging})
+        found, seen, pages = None, set(), _Pages(self, _program(name) + "/rows", query)
+        for page in pages:
             if found is None:
                 outputs = page.get("outputs", {})
                 found = Answers({relation: outputs[relation]} if relation else outputs, None)
@@ -154,6 +158,9 @@ class Client:
         if found.suspended is not None:
             _warn(f"{name} is suspended, so later answers are missing: {found.suspended}")
         _warn_of_write_off(found.written_off)
+        if not pages.whole:
+            found.behind = True
+            _warn(f"answers of {name} may be missing: each tally node that replied is cut off or behind")
         return found
 
     def why(self, name, relation, row):
@@ -245,6 +252,49 @@ class Client:
                 raise Unavailable(f"no tally node gave a reply. The last said: {last}")
             self._urls.rotate(-1)
             time.sleep(0.2)
+
+
+class _Pages:
+    """One reading of all the answers so far. Afterwards `whole` says whether it got them all.
+
+    A node's last page ends only what that node has, so the others are read too if it is cut off or
+    behind, or if the reading began elsewhere.
+    """
+
+    def __init__(self, client, path, query):
+        self.whole = False
+        self._client, self._path, self._query = client, path, {**query, "limit": 10_000}
+        self._visited = set()
+        # The furthest progress that a node has shown. The reading is not whole before it.
+        self._goal = -float("inf")
+
+    def __iter__(self):
+        yield from self._read_to_end(self._client, SILENCE_SECONDS)
+        # A node that was cut off a moment ago does not know it, so after a change all are asked.
+        ask_all = len(self._visited) > 1
+        deadline = time.monotonic() + CATCH_UP_SECONDS
+        while ask_all or not self.whole:
+            for url in list(self._client._urls):
+                one_node = copy.copy(self._client)
+                one_node._urls, one_node._patience = collections.deque([url]), -1
+                with contextlib.suppress(Refused, Unavailable):
+                    yield from self._read_to_end(one_node, QUIET_SECONDS)
+                if self.whole and not ask_all:
+                    return
+            if self.whole or time.monotonic() > deadline:
+                return
+            time.sleep(0.2)
+
+    def _read_to_end(self, client, timeout):
+        page = {"more": True}
+        while page["more"]:
+            page = client._call("GET", self._path, self._query, timeout=timeout)
+            self._visited.add(client._urls[0])
+            self._query["after"] = page["next"]
+            through = page.get("through", -float("inf"))
+            self._goal = max(self._goal, through, page.get("node_through", through))
+            yield page
+        self.whole |= not page.get("cut_off") and through >= self._goal
 
 
 def _read_question(reply):

@@ -114,7 +114,8 @@ final class Nodes {
 
   /**
    * Posts as many of the first lines as the line to the node carries within one attempt. That is
-   * learned from the attempts that time out. A refusal's positions are those in {@code lines}.
+   * learned from the attempts that time out or are too large. A refusal's positions are those in
+   * {@code lines}.
    */
   Posted postLines(String path, List<String> lines, BiConsumer<URI, IOException> onFailure)
       throws IOException, InterruptedException {
@@ -149,6 +150,13 @@ final class Nodes {
         bodyChars = Math.min(2 * most, MAX_BODY_CHARS);
       }
       return new Posted(count, reply);
+    } catch (Refused e) {
+      if (e.status() != 413 || count == 1 || e.problem().has("line")) {
+        throw e;
+      }
+      // Nothing was stored. Defaults, or a small heap, can make a batch too large for the depot.
+      bodyChars = Math.max(MIN_BODY_CHARS, body.length() / 2);
+      return postLines(node, path, lines.subList(0, count / 2));
     } catch (HttpConnectTimeoutException e) {
       throw e;
     } catch (HttpTimeoutException e) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -232,7 +233,21 @@ public final class TallyClient {
     return nodes.postSlow(path(program) + "/why", body);
   }
 
-  /** Some of the answers so far. If a node is lost between two pages, some may come again. */
+  /**
+   * Hands over all the answers so far, page by page, while {@code reader} returns true. If it goes
+   * on at another node, some may come again.
+   *
+   * @return false if some may be missing, since each node that replied is cut off or behind
+   */
+  public boolean pages(String program, AnswerQuery first, Predicate<AnswerQuery.Page> reader)
+      throws IOException, InterruptedException {
+    return new AnswerPages(nodes, path(program) + "/rows", first, reader).read();
+  }
+
+  /**
+   * Some of the answers so far. If a node is lost between two pages, some may come again, and the
+   * next node may be behind. To get them all, use {@link #pages}.
+   */
   public AnswerQuery.Page page(String program, AnswerQuery query)
       throws IOException, InterruptedException {
     return AnswerQuery.Page.of(nodes.call("GET", path(program) + "/rows" + query.query(), ""));

@@ -43,6 +43,28 @@ class ClientFaultsTest {
   }
 
   @Test
+  void batchesShrinkUntilTheDepotHasRoomForThem() throws Exception {
+    var stored = new CopyOnWriteArrayList<String>();
+    URI small =
+        nodes.start(
+            request -> {
+              List<String> lines = request.body().lines().toList();
+              if (lines.size() > 30 || lines.contains(fact(-1))) {
+                return new Reply(413, "{'detail': 'Send fewer at a time.'}");
+              }
+              stored.addAll(lines);
+              int late = lines.indexOf(fact(90));
+              return Reply.ok(late < 0 ? "{}" : "{'late': [" + late + "]}");
+            });
+    List<String> facts = IntStream.range(0, 100).mapToObj(ClientFaultsTest::fact).toList();
+    var depot = new DepotClient(List.of(small), "token", PATIENT);
+    assertThat(depot.append("scan", facts, DepotClient.Late.KEEP)).containsExactly(90);
+    assertThat(stored).isEqualTo(facts);
+    assertThatThrownBy(() -> depot.append("scan", List.of(fact(-1)), DepotClient.Late.KEEP))
+        .isInstanceOf(Refused.class);
+  }
+
+  @Test
   void batchesShrinkUntilASlowLineCarriesThem() throws Exception {
     var stored = new CopyOnWriteArrayList<String>();
     URI slow =

@@ -17,6 +17,7 @@ import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** What clients can ask of any tally node. Programs come and go through the catalog. */
@@ -81,6 +82,11 @@ public interface Tally {
     /** How many of the answers that this node has now are still to be polled, at most. */
     default long unread() {
       return 0;
+    }
+
+    /** The progress that it would be told of after all that this node has now, if there is any. */
+    default OptionalLong progressAtEnd() {
+      return OptionalLong.empty();
     }
 
     /** Resumes after all that has been polled, at any tally node. */

@@ -47,6 +47,8 @@ public final class AddDepotCommand extends FleetCommand {
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       if (!dir.config().sites().containsKey(depot)) {
         configure(dir, dir.config());
+      } else if (hosts != null) {
+        requireSameHosts(dir.config(), hosts);
       }
       Authority.certifyNew(new Keys(dir), dir.config().processes());
       new BlindingKeys(dir).distribute(dir.config().nodes());
@@ -59,6 +61,19 @@ public final class AddDepotCommand extends FleetCommand {
         hosts == null
             ? ""
             : ", after copying " + dir.fleetFile().getParent() + " and keys/HOST to its hosts");
+  }
+
+  /** The command may be run again, but it gives a depot no other hosts. */
+  private void requireSameHosts(FleetConfig config, List<String> asked) {
+    List<String> known =
+        requireNonNull(config.sites().get(depot)).stream()
+            .map(node -> config.process(node).host())
+            .toList();
+    if (!known.containsAll(asked)) {
+      throw new BadConfig(
+          "The fleet already has %s, on %s. A new site needs a new name, even after a write-off. To move a node, use `move-node`."
+              .formatted(depot, String.join(", ", known)));
+    }
   }
 
   private void configure(FleetDir dir, FleetConfig config) throws IOException {

@@ -42,6 +42,7 @@ public final class AddSpareCommand extends FleetCommand {
       if (!requireNonNull(config.sites().get(depot)).contains(node)) {
         config = config.withSpare(Newcomers.endpoint(dir, config, node, Optional.of(depot), host));
       }
+      Newcomers.requireOn(config.process(node), host);
       // The catalog goes first, so that its refusal leaves the configuration as it was.
       admin.call("PUT", "/v1/depots/" + depot + "/spares/" + node, "", node);
       Authority.certifyNew(new Keys(dir), config.processes());

@@ -34,6 +34,7 @@ public final class AddTallyCommand extends FleetCommand {
       if (!dir.config().tallies().contains(node)) {
         configure(dir, dir.config());
       }
+      Newcomers.requireOn(dir.config().process(node), host);
       Authority.certifyNew(new Keys(dir), dir.config().processes());
       admin.call("PUT", "/v1/tallies/" + node, "", node);
       Newcomers.rewriteClusterFile(dir);

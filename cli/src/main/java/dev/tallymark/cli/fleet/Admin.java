@@ -16,8 +16,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -42,10 +44,46 @@ record Admin(FleetDir dir) {
   /** {@code what} names the call, should it fail. */
   JsonNode call(String method, String path, String body, String what)
       throws IOException, InterruptedException {
+    var troubles = new StringBuilder();
+    for (String token : candidateTokens()) {
+      try {
+        return call(token, method, path, body, what);
+      } catch (Denied denied) {
+        troubles.append(denied.getMessage());
+      }
+    }
+    throw new BadConfig(
+        "The fleet takes no token here for the admin's. If the one in %s has been revoked, put another in TALLYMARK_TOKEN.%s"
+            .formatted(dir.tokensFile(), troubles));
+  }
+
+  /** The environment's may be an analyst's, for other commands, and the founding one be revoked. */
+  private List<String> candidateTokens() throws IOException {
+    var candidates = new LinkedHashSet<String>();
+    if (System.getenv("TALLYMARK_TOKEN") instanceof String token && !token.isBlank()) {
+      candidates.add(token.strip());
+    } else if (System.getenv("TALLYMARK_TOKEN_FILE") instanceof String file
+        && Files.isRegularFile(Path.of(file))) {
+      candidates.add(Files.readString(Path.of(file)).strip());
+    }
+    candidates.removeIf(token -> !token.matches("\\p{Graph}+"));
+    candidates.add(tokens().admin());
+    return List.copyOf(candidates);
+  }
+
+  /** No node took the call, and some node refused its token. */
+  private static final class Denied extends Exception {
+    Denied(String replies) {
+      super(replies);
+    }
+  }
+
+  private JsonNode call(String token, String method, String path, String body, String what)
+      throws IOException, InterruptedException, Denied {
     FleetConfig config = dir.config();
-    String token = tokens().admin();
     var keys = new Keys(dir);
     var troubles = new StringBuilder();
+    boolean denied = false;
     // The client may be shared, so it is not closed.
     HttpClient http = Trust.of(keys.authority()).http();
     for (String tally : config.tallies()) {
@@ -63,10 +101,14 @@ record Admin(FleetDir dir) {
           throw new BadConfig(
               Json.MAPPER.readTree(reply.body()).path("detail").asString(reply.body()));
         }
+        denied |= reply.statusCode() == 401 || reply.statusCode() == 403;
         troubles.append("\n  " + tally + ": " + reply.body().strip());
       } catch (IOException e) {
         troubles.append("\n  " + tally + ": " + e);
       }
+    }
+    if (denied) {
+      throw new Denied(troubles.toString());
     }
     throw new BadConfig(
         "No tally node confirmed " + what + ". Run this again when they are up." + troubles);

@@ -9,9 +9,11 @@ import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.MovedNodes;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /**
  * {@code tallymark move-node}. To the fleet it is the same node with an empty disk, which it
@@ -48,6 +50,36 @@ public final class MoveNodeCommand extends FleetCommand {
     }
   }
 
+  private void requireTwinsApart(Admin admin, FleetConfig next)
+      throws IOException, InterruptedException {
+    if (next.tallies().stream()
+        .noneMatch(other -> !other.equals(name) && next.process(other).host().equals(host))) {
+      return;
+    }
+    for (List<String> twins : placement(admin, next)) {
+      if (twins.contains(name)) {
+        Newcomers.requireApart(next, twins);
+      }
+    }
+  }
+
+  /**
+   * Each shard's twins. A node must be able to move while none serves: the founding then counts.
+   */
+  private static List<List<String>> placement(Admin admin, FleetConfig config)
+      throws IOException, InterruptedException {
+    try {
+      return admin
+          .call("GET", "/v1/tallies", "", "the placement")
+          .path("shards")
+          .valueStream()
+          .map(shard -> shard.path("twins").valueStream().map(JsonNode::asString).toList())
+          .toList();
+    } catch (BadConfig _) {
+      return config.shards();
+    }
+  }
+
   private void move(FleetDir dir, Admin admin, FleetConfig config)
       throws IOException, InterruptedException {
     if (Newcomers.isOnLoopback(config)) {
@@ -63,6 +95,9 @@ public final class MoveNodeCommand extends FleetCommand {
     }
     Endpoint moved = Newcomers.placed(dir, config, name, old.depot(), host);
     FleetConfig next = config.withMoved(moved);
+    if (old.depot().isEmpty()) {
+      requireTwinsApart(admin, next);
+    }
     var keys = new Keys(dir);
     if (keys.useTls()) {
       new Authority(keys).certifyAnew(moved);

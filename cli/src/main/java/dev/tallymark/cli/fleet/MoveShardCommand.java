@@ -40,6 +40,7 @@ public final class MoveShardCommand extends FleetCommand {
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var admin = new Admin(dir);
+    Newcomers.requireApart(dir.config(), twins);
     String body = Json.object().set("twins", Json.tree(twins)).toString();
     JsonNode now = placement(admin.call("PUT", "/v1/shards/" + shard, body, "the move"));
     if (!now.path("leaving").isEmpty()) {

@@ -36,6 +36,29 @@ final class Newcomers {
     return host -> last.merge(host, first, (port, _) -> port + 1);
   }
 
+  /** Refuses twins of one shard that share a host, unless the whole fleet does. */
+  static void requireApart(FleetConfig config, List<String> twins) {
+    List<String> hosts =
+        config.nodes().stream()
+            .filter(node -> twins.contains(node.name()))
+            .map(Endpoint::host)
+            .toList();
+    if (!isOnLoopback(config) && hosts.size() > 1 && hosts.stream().distinct().count() == 1) {
+      throw new BadConfig(
+          "%s would both run a shard on %s, and a shard's twins never share a host."
+              .formatted(String.join(" and ", twins), hosts.getFirst()));
+    }
+  }
+
+  /** A command that adds a node may be run again, but it gives that node no other host. */
+  static void requireOn(Endpoint known, @Nullable String host) {
+    if (host != null && !known.host().equals(host)) {
+      throw new BadConfig(
+          "The fleet already has %s, on %s. Choose another name, or move that node with `move-node`."
+              .formatted(known.name(), known.host()));
+    }
+  }
+
   static void rewriteClusterFile(FleetDir dir) throws IOException {
     Share share = Share.remembered(dir);
     boolean runsHere = Files.exists(Share.file(dir));

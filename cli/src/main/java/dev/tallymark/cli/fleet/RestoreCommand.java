@@ -29,6 +29,9 @@ import picocli.CommandLine.Spec;
     footer =
         "%nIt is needed only when every other copy is lost. Read docs/runbook.md first.%nExample: tallymark restore --dir fleet d017-a --from /backups/monday")
 public final class RestoreCommand extends FleetCommand {
+  /** Where a store lies in a data directory until it is whole. */
+  static final String DRAFT = "restore-under-way";
+
   @Parameters(
       paramLabel = "NODE",
       description = "A member of the site that was backed up, or a tally node for the catalog.")
@@ -131,7 +134,7 @@ public final class RestoreCommand extends FleetCommand {
 
   /** The node never sees half a store, wherever this is cut short. */
   private static void install(Backup backup, Path from, Path data) throws IOException {
-    Path draft = data.resolve("restore-under-way");
+    Path draft = data.resolve(DRAFT);
     Folders.delete(draft);
     Backup.copyStore(from, draft);
     backup.requireIntact(draft);

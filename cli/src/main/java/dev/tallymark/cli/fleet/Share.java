@@ -4,9 +4,11 @@ import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 
 /**
@@ -50,8 +52,49 @@ record Share(
       throw new BadConfig(
           "Say which of the fleet's hosts this is, with --host: " + String.join(", ", hosts) + ".");
     }
+    if (!Files.exists(file(dir))) {
+      for (Endpoint node : config.nodes()) {
+        if (share.has(node)) {
+          share.takeOverStore(dir, node.name());
+        }
+      }
+    }
     FleetDir.writeJson(file(dir), share);
     return share;
+  }
+
+  /**
+   * Before the first {@code up}, {@code restore} cannot know of its {@code --data}. What it has put
+   * in the default place is moved, or else the node would start on an empty disk.
+   */
+  private void takeOverStore(FleetDir dir, String name) throws IOException {
+    Path from = ALL.dataOf(dir, name);
+    Path to = dataOf(dir, name);
+    if (!Files.isDirectory(Backup.storeIn(from))
+        || (Files.exists(to) && Files.isSameFile(from, to))) {
+      return;
+    }
+    if (new Presence(dir, name).isRunning()) {
+      throw new BadConfig("%s is running with its data in %s.".formatted(name, from));
+    }
+    if (Files.exists(Backup.storeIn(to))) {
+      throw new BadConfig(
+          "%s has a store in %s, and another in %s. Move the one that it must not use aside."
+              .formatted(name, from, to));
+    }
+    // The node never sees half a store, wherever this is cut short.
+    Path draft = to.resolve(RestoreCommand.DRAFT);
+    Folders.delete(draft);
+    Backup.copyStore(from, draft);
+    Files.move(Backup.storeIn(draft), Backup.storeIn(to), StandardCopyOption.ATOMIC_MOVE);
+    Folders.delete(draft);
+    Folders.sync(to);
+    Folders.sync(dataRoot(dir));
+    Path copied = from.resolve(RestoreCommand.DRAFT);
+    Folders.delete(copied);
+    Files.move(Backup.storeIn(from), copied, StandardCopyOption.ATOMIC_MOVE);
+    Folders.delete(copied);
+    System.out.printf("Moved the store of %s from %s to %s.%n", name, from, to);
   }
 
   static Path file(FleetDir dir) {

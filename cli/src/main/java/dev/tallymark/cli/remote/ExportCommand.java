@@ -2,13 +2,13 @@ package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.AnswerQuery;
 import dev.tallymark.client.Event;
-import dev.tallymark.client.TallyClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -40,20 +40,40 @@ public final class ExportCommand extends RemoteCommand {
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
-    TallyClient tally = fleet.subscriber();
     var query = new AnswerQuery(Optional.ofNullable(relation), where, PAGE, Optional.empty());
-    AnswerQuery.Page page = tally.page(segment(name), query);
-    var printer =
-        new AnswerPrinter(
-            out(),
-            json ? AnswerPrinter.Format.JSON : AnswerPrinter.Format.CSV,
-            AnswerPrinter.chosen(page.json().path("outputs"), relation));
+    var export = new Export();
+    boolean whole = fleet.subscriber().pages(segment(name), query, export::print);
+    Set<String> gaps = export.gaps;
+    if (!export.lost.isEmpty()) {
+      gaps.add(AnswerPrinter.withoutSites(List.copyOf(export.lost)));
+    }
+    if (!whole) {
+      gaps.add(
+          "Answers may be missing: each tally node that replied is cut off or behind. Run this again when the others are back.");
+    }
+    gaps.forEach(this::note);
+    return gaps.isEmpty() ? Exit.DONE : Exit.IN_PART;
+  }
+
+  private final class Export {
+    final Set<String> gaps = new LinkedHashSet<>();
+    final Set<String> lost = new TreeSet<>();
+
     // If a node is lost, the next one may give some answers again.
-    var seen = new HashSet<UUID>();
-    var gaps = new LinkedHashSet<String>();
-    var lost = new TreeSet<String>();
-    JsonNode origin = page.json().path("origin");
-    while (true) {
+    private final Set<UUID> seen = new HashSet<>();
+    private @Nullable AnswerPrinter printer;
+    private @Nullable JsonNode origin;
+
+    /** Returns whether the output still takes answers. */
+    boolean print(AnswerQuery.Page page) {
+      if (printer == null) {
+        printer =
+            new AnswerPrinter(
+                out(),
+                json ? AnswerPrinter.Format.JSON : AnswerPrinter.Format.CSV,
+                AnswerPrinter.chosen(page.json().path("outputs"), relation));
+        origin = page.json().path("origin");
+      }
       if (!page.json().path("origin").equals(origin)) {
         throw new Failure(
             Exit.NO, name + " has been removed, and another program now has its name.");
@@ -74,14 +94,7 @@ public final class ExportCommand extends RemoteCommand {
           printer.print(answer);
         }
       }
-      if (!page.more() || out().checkError()) {
-        if (!lost.isEmpty()) {
-          gaps.add(AnswerPrinter.withoutSites(List.copyOf(lost)));
-        }
-        gaps.forEach(this::note);
-        return gaps.isEmpty() ? Exit.DONE : Exit.IN_PART;
-      }
-      page = tally.page(segment(name), query.following(page));
+      return !out().checkError();
     }
   }
 }

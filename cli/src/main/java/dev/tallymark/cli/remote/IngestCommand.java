@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
     name = "ingest",
     description = "Sends facts from CSV or NDJSON files to their depots.",
     footer = {
-      "%nA CSV file's first line names its columns. Each row goes to the depot in its owner column. A depot stores a fact once, so it is always safe to run this again.",
+      "%nA CSV file's first line names its columns. Each row goes to the depot in its owner column. A depot stores a fact once, so it is safe to run this again, unless a column that was left out has been added since.",
       "Example: tallymark ingest scan monday.csv --late-rows late.ndjson",
       "Example: tallymark ingest --history archive"
     })

@@ -58,7 +58,9 @@ final class Streams {
     List<String> names = own.valueStream().map(column -> column.path("name").asString()).toList();
     for (String name : header) {
       if (!names.contains(name) && noted.add(stream + " " + name)) {
-        note.accept("warning: " + stream + " has no column `" + name + "`, so that is left out.");
+        note.accept(
+            "warning: %s has no column `%s`, so that is left out. If it is added later, do not send these rows again with it: they would be new facts."
+                .formatted(stream, name));
       }
     }
     return own;

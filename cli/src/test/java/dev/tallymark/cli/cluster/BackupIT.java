@@ -182,6 +182,32 @@ class BackupIT {
     }
   }
 
+  @Test
+  void whatIsRestoredOnANewMachineFollowsItsFirstUpToAnotherDisk() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Path dir = cluster.dir();
+      Node owner = cluster.node("d000-a");
+      owner.insist("POST", "/v1/facts/scan", scan("Kept", "d000", 1)).is(200);
+      cluster.node("t0").insist("PUT", "/v1/programs/missing", program("missing")).is(201);
+      succeed(tallymark("backup", "--dir", dir, "d000-a", "--to", temp.resolve("site")));
+      succeed(tallymark("backup", "--dir", dir, "t0", "--to", temp.resolve("catalog")));
+      succeed(tallymark("down", "--dir", dir));
+      succeed(Shell.run("rm", "-r", dir.resolve("data"), dir.resolve("run/share.json")));
+
+      succeed(tallymark("restore", "--dir", dir, "d000-a", "--from", temp.resolve("site")));
+      succeed(tallymark("restore", "--dir", dir, "t0", "--from", temp.resolve("catalog")));
+      Path other = Files.createDirectories(temp.resolve("used disk/d000-a/store"));
+      expectRefusal(
+          "and another in", "up", "--dir", dir, "--data", temp.resolve("used disk"), "--no-start");
+      assertThat(other).isEmptyDirectory();
+      succeed(tallymark("up", "--dir", dir, "--data", temp.resolve("disk")));
+
+      assertThat(owner.insist("GET", "/v1/facts/scan", "").is(200).text()).contains("Kept");
+      cluster.node("t0").insist("GET", "/v1/programs/missing", "").is(200);
+      assertThat(dir.resolve("data/d000-a")).isEmptyDirectory();
+    }
+  }
+
   private void destroy(Node node) throws Exception {
     Files.move(node.data(), temp.resolve("lost " + node.name()));
   }

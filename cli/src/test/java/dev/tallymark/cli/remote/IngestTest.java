@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
+import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.remote.FakeNodes.Reply;
 import dev.tallymark.cli.remote.FakeNodes.Request;
 import java.io.ByteArrayOutputStream;
@@ -143,6 +144,21 @@ class IngestTest {
             "1s")
         .exits(3);
     assertThat(stored).isEmpty();
+  }
+
+  @Test
+  @KnownBug("the facts of one row")
+  void aRowIsStoredOnceThoughAColumnThatWasLeftOutHasBeenAdded() throws Exception {
+    Path file = write("a.csv", "depot,at,weight\nd0,1,750\n");
+    FakeNodes.Script beforeTheColumn =
+        request ->
+            request.target().startsWith("/v1/schema")
+                ? Reply.ok(SCHEMA.formatted("'confirmed': true,", ""))
+                : depot(request);
+    assertThat(ingest(beforeTheColumn, "scan", file).exits(0))
+        .contains("do not send these rows again");
+    ingest(this::depot, "scan", file);
+    assertThat(stored).as("the facts of one row").hasSize(1);
   }
 
   /** It hears of the column {@code weight} only when it asks the catalog. */

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
@@ -79,9 +80,20 @@ final class AnswerPage {
       throw new Problem(404, "The program has been removed.");
     }
     rest.put("more", more).put("next", session.<String>ask(_ -> subscription.cursor()));
+    // With these a reader can tell the end of the answers from the end of a node that is behind.
+    if (more) {
+      session.ask(_ -> subscription.progressAtEnd()).ifPresent(it -> rest.put("node_through", it));
+    } else if (session.ask(machines -> isCutOff(machines.role()))) {
+      rest.put("cut_off", true);
+    }
     session.<Boolean>await(
         (_, done) -> subscription.whenDurable(() -> done.accept(true)),
         _ -> LongText.reply(session.exchange(), this::write));
+  }
+
+  private static boolean isCutOff(Tally tally) {
+    return tally.readiness() instanceof Health.Serving
+        && tally.health() instanceof Health.NotServing;
   }
 
   private void take(Tally.Event event) {

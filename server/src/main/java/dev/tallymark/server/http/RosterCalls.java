@@ -49,21 +49,29 @@ final class RosterCalls {
   }
 
   private void add(Exchange exchange, Change.AddSite change) {
-    new Session<>(exchange, supervisor)
-        .<Catalog.Outcome>await(
-            (machines, done) -> machines.catalog().propose(change, done),
-            outcome -> {
-              int status =
-                  switch (outcome) {
-                    case CHANGED -> 201;
-                    case ALREADY_SO -> 200;
-                    case REFUSED ->
-                        throw new Problem(
-                            409, "The depot's name, one of its nodes' or its token is taken.");
-                    case UNKNOWN -> throw Problem.noQuorum();
-                  };
-              exchange.reply(status, Json.object().put("depot", change.depot()));
-            });
+    var session = new Session<>(exchange, supervisor);
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(change, done),
+        outcome -> {
+          var sites = session.ask(machines -> machines.catalog().current().sites());
+          if (sites.get(change.depot()) instanceof Site site
+              && site.status().writeOff().isPresent()) {
+            throw new Problem(
+                409,
+                change.depot()
+                    + " is written off, and its name cannot be used again. Choose another.");
+          }
+          int status =
+              switch (outcome) {
+                case CHANGED -> 201;
+                case ALREADY_SO -> 200;
+                case REFUSED ->
+                    throw new Problem(
+                        409, "The depot's name, one of its nodes' or its token is taken.");
+                case UNKNOWN -> throw Problem.noQuorum();
+              };
+          exchange.reply(status, Json.object().put("depot", change.depot()));
+        });
   }
 
   private static Change.AddSite change(String depot, JsonNode body) {

@@ -146,6 +146,13 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public OptionalLong progressAtEnd() {
+    return log.isRemoved() || log.progress() == Time.NEVER
+        ? OptionalLong.empty()
+        : OptionalLong.of(log.progress());
+  }
+
+  @Override
   public boolean ended() {
     return log.isRemoved();
   }

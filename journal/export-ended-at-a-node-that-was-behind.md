@@ -1,0 +1,18 @@
+# `export` ended at a node that was behind
+
+**Found by** a tester of the clients.
+
+**How it showed.** One tally node was cut off, and another was killed after the first page of an export. The command went on at the first, printed 5,000 of 20,000 rows, and exited with 0. Python's `answers` did the same.
+
+**Cause.** `"more": false` ends only what one node has. The clients took it for the end of the answers, and a page said nothing that would have told them apart.
+
+**Fix.** A page that has more after it names its node's progress (`node_through`), and a last page says if its node is `cut_off`. A reading is whole only if it ends at a node that is not cut off, with a `through` that reaches all the progress that it has been shown.
+Otherwise it goes on at the other nodes for up to 10 s, and then `export` exits with 5 and Python warns. If it has changed nodes, it reads every node to its end in any case, since one that was cut off in the last 15 s does not know it. `AnswerPages` does this for Java, and `_Pages` for Python.
+
+**Relatives.** A node that restarts on an old or empty disk answers 503 until it has caught up, and after that its `through` is checked like any other's. `programs compare` uses questions, which end with their own line. The console exports the rows that it shows, beside their progress. The PostgreSQL sink never ends, and leaves a node that has no news.
+
+**Tests.** `NodeThatIsBehindIT` and `CutOffPagesIT`.
+
+**Cost.** Pages have two more members. After a change of node, a reading makes a call at each node, and waits 10 s for each that hangs. An export from a node that is cut off exits with 5 if no other replies, even when nothing is missing.
+
+**Limits.** Answers that stream ahead of progress are not counted. So if the first node is lost, and all that are left were cut off under 15 s ago at the same progress, the newest of those can be missing with no warning. Nodes of an earlier build send neither member.

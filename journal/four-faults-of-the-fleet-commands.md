@@ -1,0 +1,16 @@
+# Four fleet commands reported what they had not done
+
+**Found by** a tester of the operator's tools. The relatives were found by reading.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| On a new machine, `restore` and then `up --data DIR` started the node on an empty disk, and left the backup's facts on the other | Only `up` remembers where the data is, so `restore` wrote to the default place | The first `up` moves a store from there. It refuses if both places have one |
+| `move-node` put both twins of a shard on one host. So did `move-shard` | Only a depot's nodes were checked | Both refuse. If no tally node replies, `move-node` goes by the founding placement |
+| `add-depot` reported success for the name of a written-off site, and ignored its `--hosts` | The catalog took it for a repeat | The call gets 409. `add-depot`, `add-tally` and `add-spare` refuse a known name with other hosts |
+| Once the founding admin token was revoked, every such command failed, and blamed the nodes | They read only `tokens.json` | They try the environment's token first, and say if no token is taken |
+
+**Tests.** `FleetCommandsIT`, and `BackupIT.whatIsRestoredOnANewMachineFollowsItsFirstUpToAnotherDisk`.
+
+**Cost.** A restored store is copied once more. A tally node cannot move to its twin's host, even if no other machine is left.
+
+**Limits.** Two voters may still share a host, as `configure` allows. The catalog knows no hosts, so a node that stands in for a silent twin may be on the other twin's host.
