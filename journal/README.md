@@ -187,6 +187,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
+- [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
+- [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
+- [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)

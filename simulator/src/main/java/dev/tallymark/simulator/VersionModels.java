@@ -10,10 +10,12 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -135,7 +137,8 @@ final class VersionModels {
     boolean early =
         model.coveredBy(start).contains(row)
             && !model.givenBetween(start, until).contains(row)
-            && !wasOpenAtAnEnd(row, start);
+            && !wasOpenAtAnEnd(row, start)
+            && !wasOpenUnderAnEarlierTable(row, model, from, start);
     if (model.coveredBy(Time.NEVER).contains(row)) {
       // It follows from tables alone, so it is the version's if that is ever in force.
       return beginningOf(number) < until;
@@ -151,10 +154,42 @@ final class VersionModels {
                 one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
   }
 
+  /** The same for a table that was replaced by the program's start. */
+  private boolean wasOpenUnderAnEarlierTable(Row row, ProgramModel model, long from, long start) {
+    List<Stretch> earlier = beforeStart();
+    return !earlier.isEmpty()
+        && model.coveredBy(Math.max(from, earlier.getLast().through)).contains(row)
+        && earlier.stream()
+            .anyMatch(one -> one.model.givenBetween(start, Time.FOR_EVER).contains(row));
+  }
+
+  /** The stretches that the first source would have had under the tables before its start. */
+  private List<Stretch> beforeStart() {
+    Fleet fleet = lastFleet();
+    Map.Entry<Long, ProgramVersion> first = sources().firstEntry();
+    var times = new TreeSet<>(Set.of(Time.NEVER));
+    fleet.revisions().tables().values().forEach(table -> times.add(table.from()));
+    times.tailSet(first.getKey(), false).clear();
+    return times.headSet(times.last()).stream()
+        .map(
+            time ->
+                new Stretch(
+                    time, requireNonNull(times.higher(time)), model(first.getValue(), time, fleet)))
+        .toList();
+  }
+
   private List<HandedOver> handedOver() {
     if (handedOver == null) {
+      var all = new ArrayList<>(beforeStart());
+      Stretch first = stretches().getFirst();
+      all.add(
+          all.isEmpty() ? first : new Stretch(all.getLast().through, first.through, first.model));
+      all.addAll(stretches().subList(1, stretches().size()));
       handedOver =
-          IntStream.range(1, stretches().size()).boxed().flatMap(this::handedOverTo).toList();
+          IntStream.range(1, all.size())
+              .boxed()
+              .flatMap(place -> handedOverTo(all, place))
+              .toList();
     }
     return handedOver;
   }
@@ -163,11 +198,12 @@ final class VersionModels {
    * The rows that the rules before a stretch make final only after it has begun, and that each
    * version derives until then, unless one of those has them in its own time.
    */
-  private Stream<HandedOver> handedOverTo(int place) {
-    Stretch old = stretches().get(place - 1);
-    List<Stretch> later = stretches().subList(place, stretches().size());
+  private Stream<HandedOver> handedOverTo(List<Stretch> all, int place) {
+    Stretch old = all.get(place - 1);
+    List<Stretch> later = all.subList(place, all.size());
+    long open = Math.max(old.through, stretches().getFirst().after);
     return old.model.followingFrom(Time.FOR_EVER).stream()
-        .filter(row -> !old.model.isFinalThrough(row, old.through))
+        .filter(row -> !old.model.isFinalThrough(row, open))
         .filter(row -> stretches().stream().noneMatch(one -> owes(one, row, one.through)))
         .filter(
             row ->
@@ -197,8 +233,7 @@ final class VersionModels {
     return stretches;
   }
 
-  private List<Stretch> stretchesNow() {
-    Fleet fleet = lastFleet();
+  private NavigableMap<Long, ProgramVersion> sources() {
     var sources = new TreeMap<Long, ProgramVersion>();
     sources.put(program.requestedStart().start(), history().getFirst());
     for (ProgramVersion version : history()) {
@@ -207,6 +242,12 @@ final class VersionModels {
         sources.put(version.from(), version);
       }
     }
+    return sources;
+  }
+
+  private List<Stretch> stretchesNow() {
+    Fleet fleet = lastFleet();
+    NavigableMap<Long, ProgramVersion> sources = sources();
     var times = new TreeSet<>(sources.keySet());
     fleet
         .revisions()

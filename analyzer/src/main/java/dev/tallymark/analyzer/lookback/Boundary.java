@@ -98,16 +98,17 @@ public final class Boundary {
    */
   public List<String> withGap() {
     return undated.entrySet().stream()
-        .filter(one -> one.getValue() == Time.FOR_EVER || firstOfNext() != Time.NEVER)
+        .filter(one -> one.getValue() == Time.FOR_EVER || firstCandidate() != Time.NEVER)
         .map(Map.Entry::getKey)
         .toList();
   }
 
   /**
-   * The later rules are evaluated from this time on for the outputs that are waited on. A row that
-   * does not tell its time could otherwise be sought in all of history.
+   * Both versions' rules are evaluated from this time on for the outputs that are waited on. No
+   * candidate that the old ones were waiting on has an earlier fact, and a row that does not tell
+   * its time could otherwise be sought in all of history.
    */
-  long firstOfNext() {
+  long firstCandidate() {
     if (waitedOn().stream().allMatch(nextStamps::isExact)) {
       return Time.NEVER;
     }

@@ -86,14 +86,15 @@ public final class Handover {
     addOldRules(old, used, prefix, last);
     List<String> dated = boundary.dated();
     List<String> others = boundary.waitedOn();
+    long first = boundary.firstCandidate();
     Stream.concat(
             boundary.datedRules(prefix + DATED + OPEN, relations).stream(),
             CandidateRules.of(
-                old, others, Time.NEVER, boundary.lastCandidate(), prefix + OPEN, relations)
+                old, others, first, boundary.lastCandidate(), prefix + OPEN, relations)
                 .stream())
         .forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
     giveWhatBothDerive(dated, Time.NEVER, predecessor, prefix + DATED);
-    giveWhatBothDerive(others, boundary.firstOfNext(), predecessor, prefix);
+    giveWhatBothDerive(others, first, predecessor, prefix);
   }
 
   /**

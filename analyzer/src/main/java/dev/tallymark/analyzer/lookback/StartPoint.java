@@ -38,13 +38,19 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     return new StartPoint(Time.NEVER, OptionalLong.of(since));
   }
 
-  /** For a run of a version whose answers begin at this time, which may be before the run's. */
+  /**
+   * For a run of a version whose answers begin at this time, which may be before the run's. If its
+   * predecessors name an earlier time, that of a table before the program's start, they keep it.
+   */
   public StartPoint ofVersionFrom(long first) {
     long time = first < start ? first : Time.FOR_EVER;
     return new StartPoint(
         start,
         since,
-        scope.after(scope.predecessors().stream().map(one -> one.takenOverAt(time)).toList()));
+        scope.after(
+            scope.predecessors().stream()
+                .map(one -> one.takenOverAt(Math.min(time, one.takenOverAt())))
+                .toList()));
   }
 
   /** The least clock of a fact in the program's model. */

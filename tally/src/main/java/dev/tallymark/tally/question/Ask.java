@@ -32,7 +32,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.Predecessors;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * A one-off question over history, under way. An answer must see the static tables that were in
@@ -66,14 +67,13 @@ public final class Ask {
   private final Analysis analysis;
   private final Revisions revisions;
   private final Set<String> statics;
-  private final long expiredThrough;
   private final long through;
 
   /** The times at which a table that it reads was replaced. */
   private final TreeSet<Long> changes = new TreeSet<>();
 
-  /** The periods that have been asked. */
-  private final List<Predecessor> ended = new ArrayList<>();
+  /** The periods that end at those times, as far as they have been analyzed. */
+  private final Map<Long, Predecessor> ended = new HashMap<>();
 
   private final Set<Identity> given = new HashSet<>();
   private final SortedMap<String, Integer> guesses;
@@ -126,19 +126,12 @@ public final class Ask {
     through = end.orElseGet(() -> closedThrough(streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
-    expiredThrough = start.isPresent() ? Time.NEVER : fleet.retention().expiredThrough();
     statics = ScopedProgram.staticsReadBy(analysis);
     statics.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
 
-    StartPoint asked = start.orElse(StartPoint.BEGINNING);
-    period = periodAfter(asked.start());
-    Caller.Accepted plan = plan(asked);
-    while (period.until() < through && plan.plan().covered().start() >= period.until()) {
-      // The facts of this whole period have expired.
-      StartPoint later = plan.plan().covered();
-      period = periodAfter(later.start());
-      plan = plan(later);
-    }
+    StartPoint first = start.orElseGet(() -> firstKept(fleet.retention().expiredThrough()));
+    period = periodAfter(first.start());
+    Caller.Accepted plan = plan(first);
     covered = plan.plan().covered();
     outputs = plan.plan().compiled().plan().outputs();
     run = run(plan);
@@ -209,7 +202,6 @@ public final class Ask {
     if (reached >= through) {
       return new Question.Batch(answers, batch.state());
     }
-    ended.add(endingAt(reached));
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
@@ -283,16 +275,79 @@ public final class Ask {
         Math.min(through, requireNonNullElse(changes.higher(time), Time.FOR_EVER)));
   }
 
+  /**
+   * The start from which the facts that are kept give all answers. Each period is looked at, since
+   * a later one may read further back for the rows that it takes over.
+   */
+  private StartPoint firstKept(long expiredThrough) {
+    if (expiredThrough == Time.NEVER) {
+      return StartPoint.BEGINNING;
+    }
+    long start = Time.NEVER;
+    StartPoint next = StartPoint.BEGINNING;
+    while (true) {
+      StartPoint kept = keptFrom(next, expiredThrough);
+      long until = periodAfter(next.start()).until();
+      if (kept.start() > next.start()) {
+        start = kept.start();
+        next = new StartPoint(start, kept.since());
+      } else if (until < through) {
+        next = new StartPoint(until, kept.since());
+      } else {
+        return new StartPoint(start, kept.since());
+      }
+    }
+  }
+
+  /** What is left of this start point in its own period. */
+  private StartPoint keptFrom(StartPoint from, long expiredThrough) {
+    Predicate<QuestionPlan> isWhole =
+        plan ->
+            plan.compiled().lookBack().earliest() > expiredThrough
+                && plan.covered().since().equals(from.since());
+    QuestionPlan all = plan(from, predecessorsAt(from), expiredThrough).plan();
+    long settled =
+        all.covered().scope().predecessors().stream()
+            .mapToLong(Predecessor::settledBy)
+            .reduce(Time.FOR_EVER, Math::min);
+    if (settled == Time.FOR_EVER || (isWhole.test(all) && all.covered().start() <= settled)) {
+      return all.covered();
+    }
+    // If only an earlier table needs the expired facts, the answers after its last one can be had.
+    QuestionPlan alone = plan(from, List.of(), expiredThrough).plan();
+    return isWhole.test(alone) ? new StartPoint(settled, from.since()) : alone.covered();
+  }
+
+  /**
+   * The earlier tables whose rows may still be open, also those from before the question's start.
+   */
+  private List<Predecessor> predecessorsAt(StartPoint from) {
+    List<Predecessor> earlier =
+        changes.subSet(Time.NEVER, false, from.start(), true).stream()
+            .map(time -> ended.computeIfAbsent(time, this::endingAt))
+            .filter(one -> !Predecessors.isOutOfReach(one, from, revisions))
+            .toList();
+    return Predecessors.of(
+            earlier, from.start(), _ -> true, place -> earlier.get(place).settledBy())
+        .chosen();
+  }
+
+  /** It gives all answers after the start point in its period, whatever facts those need. */
   private Caller.Accepted plan(StartPoint from) {
-    Predecessors predecessors =
-        Predecessors.of(ended, from.start(), _ -> true, place -> ended.get(place).settledBy());
+    return plan(from, predecessorsAt(from), Time.NEVER);
+  }
+
+  private Caller.Accepted plan(
+      StartPoint from, List<Predecessor> predecessors, long expiredThrough) {
+    Tenure itsPeriod = periodAfter(from.start());
     var scope =
         new RunScope(
-            Math.max(period.until(), -LookBack.LAST_CLOCK - 1),
+            Math.max(itsPeriod.until(), -LookBack.LAST_CLOCK - 1),
             revisions.tablesAfter(from.start(), statics),
             List.of(),
-            predecessors.chosen());
-    var startPoint = new StartPoint(from.start(), from.since(), scope);
+            predecessors);
+    StartPoint startPoint =
+        new StartPoint(from.start(), from.since(), scope).ofVersionFrom(itsPeriod.from());
     return caller.accept(
         source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));
   }

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableVersions;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Chooses the {@link Predecessors} of one program's runs, which are planned in order of time. */
 final class Lineage {
@@ -31,6 +33,10 @@ final class Lineage {
   private final Revisions revisions;
   private final RunPlanner planner;
   private final List<Timeline.Period> periods;
+
+  /** So many of the first periods are those of tables that were replaced by the program's start. */
+  private final int beforeStart;
+
   private final Map<Integer, Legacy> legacies = new HashMap<>();
 
   /** The ends of the versions from which some run takes over. */
@@ -54,17 +60,52 @@ final class Lineage {
     this.program = program;
     this.revisions = revisions;
     this.planner = planner;
-    periods =
+    long requested = program.requestedStart().start();
+    List<Timeline.Period> own =
         new Timeline(TableVersions.restore(timeline.versions(), revisions))
-            .periods().stream()
-                .filter(one -> program.requestedStart().start() < one.tenure().until())
-                .toList();
+            .periods().stream().filter(one -> requested < one.tenure().until()).toList();
+    boolean remembersStart = own.getFirst().tenure().from() <= requested;
+    List<Timeline.Period> earlier =
+        remembersStart ? earlierTables(own.getFirst().version(), requested) : List.of();
+    beforeStart = earlier.size();
+    periods = Stream.concat(earlier.stream(), own.stream()).toList();
+    long firstRemembered =
+        remembersStart ? Time.NEVER : timeline.periods().getFirst().tenure().from();
     List<Deployment> runs = program.versionRuns();
     runs.forEach(this::passOn);
-    runs.forEach(run -> noteDropped(run, timeline.periods().getFirst().tenure().from()));
+    runs.forEach(run -> noteDropped(run, firstRemembered));
     timeline.versions().forEach(this::noteFreshStart);
-    forgottenThrough =
-        start < runs.getFirst().resumedFrom() ? runs.getFirst().resumedFrom() : Time.NEVER;
+    long resumedFrom = runs.getFirst().resumedFrom();
+    forgottenThrough = start < resumedFrom ? resumedFrom : start == requested ? start : Time.NEVER;
+  }
+
+  /**
+   * The periods that the first version's source would have had before its start. A row that one of
+   * their tables was still waiting on is not final at the start, and so is owed.
+   */
+  private List<Timeline.Period> earlierTables(ProgramVersion first, long start) {
+    Set<String> reads = planner.reads(first);
+    var changes = new TreeSet<Long>();
+    reads.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
+    var earlier = new ArrayList<Timeline.Period>();
+    long from = Time.NEVER;
+    for (long until : changes.subSet(Time.NEVER, false, start, true)) {
+      SortedMap<String, String> tables = revisions.tablesAfter(from, reads);
+      earlier.add(
+          new Timeline.Period(
+              first.withTables(first.number(), from, tables, first.author(), first.madeAt()),
+              new Tenure(first.number(), from, until)));
+      from = until;
+    }
+    return earlier;
+  }
+
+  /** The time after which the rules and tables of this period give their own rows. */
+  long beginningOf(Timeline.Period period) {
+    int place = placeOf(period);
+    return place > 0 && place == beforeStart
+        ? periods.get(place - 1).tenure().until()
+        : Math.max(program.requestedStart().start(), period.tenure().from());
   }
 
   void passOn(Deployment run) {
@@ -122,7 +163,17 @@ final class Lineage {
         from,
         until -> until <= forgottenThrough || passedOn.contains(until),
         i ->
-            firstPlace + i < 0 ? earlier.get(i).settledBy() : legacyAt(firstPlace + i).settledBy());
+            firstPlace + i < 0
+                ? earlier.get(i).settledBy()
+                : settledBy(earlier.get(i), firstPlace + i));
+  }
+
+  private long settledBy(Predecessor one, int place) {
+    long last = legacyAt(place).settledBy();
+    return place < beforeStart
+            && Predecessors.isOutOfReach(one.settledBy(last), program.requestedStart(), revisions)
+        ? one.until()
+        : last;
   }
 
   private static Predecessor seenFrom(ProgramVersion version, Predecessor old) {
@@ -135,7 +186,7 @@ final class Lineage {
   List<String> warnings(Timeline.Period period, long from) {
     var warnings = new ArrayList<String>();
     int place = placeOf(period);
-    if (place > 0 && from == period.tenure().from() && from > givenUpThrough(period)) {
+    if (place > beforeStart && from == period.tenure().from() && from > givenUpThrough(period)) {
       for (String output : legacyAt(place - 1).outputsWithGap()) {
         warnings.add(
             ("`%s`: a row of `%s` does not come if version %d derives it only from facts up to %d,"
@@ -153,8 +204,12 @@ final class Lineage {
 
   /** How many periods are over when this one begins. */
   private int placeOf(Timeline.Period period) {
-    return (int)
-        periods.stream().filter(one -> one.tenure().until() <= period.tenure().from()).count();
+    return beforeStart
+        + (int)
+            periods.stream()
+                .skip(beforeStart)
+                .filter(one -> one.tenure().until() <= period.tenure().from())
+                .count();
   }
 
   private Legacy legacyAt(int place) {

@@ -1,6 +1,8 @@
 package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,6 +46,15 @@ public record Predecessors(List<Predecessor> chosen) {
       chosen.add(one.settledBy(last));
     }
     return new Predecessors(List.copyOf(chosen));
+  }
+
+  /**
+   * Whether a table whose waits have no known end was replaced before the first fact that a start
+   * point sees, or has expired with the facts of its time. It would otherwise stay in every plan.
+   */
+  public static boolean isOutOfReach(Predecessor table, StartPoint asked, Revisions revisions) {
+    return table.settledBy() == Time.FOR_EVER
+        && (table.until() < asked.firstFact() || revisions.hasDroppedAny(table.tables().values()));
   }
 
   private static boolean isCovered(Predecessor one, long last, List<Predecessor> later) {

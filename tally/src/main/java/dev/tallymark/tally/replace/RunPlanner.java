@@ -73,6 +73,9 @@ final class RunPlanner {
   private static final String HOW_TO_GIVE_UP =
       ". To give those rows up, replace the program with `handover=false`, even by the same text";
 
+  private static final String HOW_TO_BEGIN =
+      ". Give a `start` after the last of those waits, or a `since` after the latest table's time";
+
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
   private record Text(String source, int schemaRevision, RangeEnds ends) {}
@@ -336,8 +339,7 @@ final class RunPlanner {
             period.tenure().until(), version.tables(), outputOrder(program), predecessors.chosen());
     StartPoint asked = program.requestedStart();
     StartPoint startPoint =
-        new StartPoint(from, asked.since(), scope)
-            .ofVersionFrom(Math.max(asked.start(), period.tenure().from()));
+        new StartPoint(from, asked.since(), scope).ofVersionFrom(lineage.beginningOf(period));
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
     Result<CompiledProgram> result =
@@ -347,6 +349,7 @@ final class RunPlanner {
             () ->
                 CompiledProgram.compile(
                     genesis, version.schemaRevision(), layout, source, startPoint));
+    String wayOut = program.id() == Deployment.NO_ID ? HOW_TO_BEGIN : HOW_TO_GIVE_UP;
     boolean ends = period.tenure().until() != Time.FOR_EVER;
     String subject =
         ends
@@ -366,7 +369,7 @@ final class RunPlanner {
               + (lacksSchema(result) && !fitsLaterSchema(version, program)
                   ? NewSource.OTHER_MEANING
                   : "")
-              + (scope.predecessors().isEmpty() || lacksSchema(result) ? "" : HOW_TO_GIVE_UP));
+              + (scope.predecessors().isEmpty() || lacksSchema(result) ? "" : wayOut));
     }
     if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
       return new Failure(
@@ -382,7 +385,7 @@ final class RunPlanner {
                   takesOver ? BESIDE_EARLIER_RULES : "",
                   timeText(since),
                   fleet.retention().expiredThrough(),
-                  takesOver ? HOW_TO_GIVE_UP : ""));
+                  takesOver ? wayOut : ""));
     }
     ProgramOptions options =
         ProgramOptions.DEFAULT

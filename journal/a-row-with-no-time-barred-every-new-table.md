@@ -1,0 +1,13 @@
+# A row with no time barred every new table
+
+**Found by** a tester of the core.
+
+**How it showed.** `lost(parcel)` looked 20 s back, and 128 s of facts were stored. Once any fact had expired, each new table for it got 422, since the run "reads the facts from the beginning on". `handover=false` did not help. A replacement and a question across a table failed alike.
+
+**Cause.** `Handover` joins the rows that the old rules were waiting on with those that the new ones had made final. Only the new rules' candidates had a lower bound. A row with no time passes no bound through the join, so the old rules were read from the beginning.
+
+**Fix.** Both sides begin at the old rules' look-back from their end (`Boundary.firstCandidate`). No derivation that was still open then has an earlier fact, so no row is lost.
+
+**Tests.** `StartAfterTableTest` has a table and a shorter window, with a row at the very bound. `QuestionsAcrossTablesTest` has the question, and `HandoverTest` holds random programs against the oracle.
+
+**Cost.** None. Such a run no longer reads all history.

@@ -1,0 +1,23 @@
+# W3: a start after a shorter table lost alerts
+
+**Found by** a tester of the core.
+
+**How it showed.** A table shortened the window of `missing` from 20 s to 5 s at 130 s. A running program gave 13 alerts only after its `progress` through 132 s, since they were [handed over](w3-a-shorter-window-lost-alerts.md).
+The same text with that `start` never gave them, as a program or as a question. So `ask` before and after a time gave less than one `ask` for both.
+
+**Cause.** A run took over only from versions that had ended after its program's start.
+
+**Fix.** `Lineage` puts a period for each earlier table before the first version, and `Ask` does the same. They are predecessors like any other, and are dropped once their waits have ended. They are no versions, so no number changes.
+The time at which the first version took over is that of its table, and a resume keeps it. So a row that the new table had given before the start does not come again.
+A source that was replaced before the program's start never held, and hands over nothing.
+
+**Tests.** `StartAfterTableTest`, `QuestionsAcrossTablesTest`, and two mutants. The simulator's `VersionModels` and the promise check now demand these rows. They accept a row from before a start only if an earlier table makes it final after the start, and the version's own table had made it final when it began.
+
+**Cost.**
+
+- For one old window after a table, a new program or question reads the old table's look-back too, and gets 422 if that has expired. While a node of an earlier build runs, such a call must wait for the end of the upgrade.
+- Each deployment and question analyzes every earlier table of the relations that it reads.
+- Where nothing bounds the waits, as with `strlen(r) * 1h`, every earlier table stays in the plan, as it does for a program that has run all along. Too many are refused, and the 422 says so.
+
+**What is left.** Such an endless table is left out if it ended before the `since`, or if its rows have expired with the facts of its time. Its open rows follow from facts that are hidden or gone.
+A program that is already running is not planned again for this, so rows that it has passed stay lost.

@@ -1,0 +1,151 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A program owes the rows that a table from before its start was still waiting on. */
+class StartAfterTableTest {
+  /** The name of a depot's region gives the hours to wait. */
+  private static final String MISSING =
+      """
+      .decl o(parcel: symbol, at: time) .output o
+      o(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, r), hours = strlen(r),
+          !{ scan{parcel: p, at: u}, t < u, u <= t + hours * 1h }.
+      """;
+
+  private static final String LOST =
+      """
+      .decl o(parcel: symbol) .output o
+      o(p) :- scan{parcel: p, depot: d, at: t}, region(d, _),
+          !{ scan{parcel: p, at: u}, t < u, u <= t + 20h }.
+      """;
+
+  private static final StartPoint START = StartPoint.at(22 * HOUR);
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyComeWhetherTheTableOrTheProgramWasFirst(boolean tableIsFirst) {
+    ann.putRegion("ten  hours", HOUR);
+    if (tableIsFirst) {
+      ann.putRegion("2h", 20 * HOUR);
+    }
+    Deployment program = ann.deploy("p", MISSING, START);
+    ann.putRegion("2h", 20 * HOUR);
+    scanAroundTheTable();
+    close(100);
+
+    assertThat(parcelsOf(program)).containsExactlyInAnyOrder("open", "open for long", "own");
+  }
+
+  @Test
+  void theyComeAfterAResume() {
+    Deployment program = startAfterAShorterTable();
+    close(23);
+    Deployment now = ann.now("p");
+    fleet.catalog.apply(
+        new Change.ResumeProgram(
+            now.id(), 1, CompiledProgram.compile(now, fleet.genesis(), now.startAfter(23 * HOUR))));
+    close(100);
+
+    assertThat(parcelsOf(program)).containsExactlyInAnyOrder("open", "open for long", "own");
+  }
+
+  @Test
+  void theyComeAfterAnotherTableAndAReplacement() {
+    Deployment program = startAfterAShorterTable();
+    close(23);
+    assertThat(ann.putRegion("2H", 24 * HOUR)).isEqualTo(done(24 * HOUR, "p"));
+    close(26);
+    assertThat(ann.replace(program, MISSING + "// again", 26 * HOUR))
+        .isEqualTo(done(26 * HOUR, "p"));
+    close(100);
+
+    assertThat(parcelsOf(program)).contains("open", "open for long", "own");
+  }
+
+  @Test
+  void aTableWhoseWaitsAreOverIsNotEvaluated() {
+    ann.putRegion("south", 10 * HOUR);
+
+    assertThat(ann.deploy("p", LOST, StartPoint.at(30 * HOUR)).startPoint().scope().predecessors())
+        .isEmpty();
+  }
+
+  @Test
+  void aTableWithEndlessWaitsFromBeforeTheSinceIsNotEvaluated() {
+    ann.putRegion("south", 10 * HOUR);
+    var start = new StartPoint(30 * HOUR, OptionalLong.of(11 * HOUR));
+
+    assertThat(ann.deploy("p", MISSING, start).startPoint().scope().predecessors()).isEmpty();
+  }
+
+  @Test
+  void aReaderWhoseRowHasNoTimeTakesANewTableOnceFactsHaveExpired() {
+    ann.putRegion("north", 0);
+    Deployment program = ann.deploy("p", LOST, StartPoint.at(0));
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(60 * HOUR), OptionalLong.empty()));
+    fleet.scan("expired", "d000", HOUR, "arrive");
+    fleet.scan("open", "d000", 81 * HOUR, "arrive");
+    close(100);
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThan(HOUR);
+
+    assertThat(ann.putRegion("south", 100 * HOUR)).isEqualTo(done(100 * HOUR, "p"));
+    close(130);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "open v2");
+  }
+
+  @Test
+  void itsShorterWindowLosesNothingOnceFactsHaveExpired() {
+    ann.putRegion("north", 0);
+    Deployment program = ann.deploy("p", LOST, StartPoint.at(0));
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(60 * HOUR), OptionalLong.empty()));
+    fleet.scan("expired", "d000", HOUR, "arrive");
+    fleet.scan("only just open", "d000", 80 * HOUR + 1, "arrive");
+    close(100);
+    fleet.world.run(60_000);
+
+    assertThat(ann.replace(program, LOST.replace("20h", "2h"), 100 * HOUR))
+        .isEqualTo(done(100 * HOUR, "p"));
+    close(130);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "only just open v2");
+  }
+
+  private Deployment startAfterAShorterTable() {
+    ann.putRegion("ten  hours", HOUR);
+    ann.putRegion("2h", 20 * HOUR);
+    scanAroundTheTable();
+    return ann.deploy("p", MISSING, START);
+  }
+
+  private void scanAroundTheTable() {
+    fleet.scan("handed over before the start", "d000", 12 * HOUR, "arrive");
+    fleet.scan("open", "d000", 15 * HOUR, "arrive");
+    fleet.scan("open for long", "d000", 18 * HOUR, "arrive");
+    fleet.scan("the new table's before the start", "d000", 19 * HOUR, "arrive");
+    fleet.scan("own", "d000", 21 * HOUR, "arrive");
+  }
+
+  private void close(int hour) {
+    fleet.close(hour * HOUR, "d000", "d001");
+    fleet.world.run(10_000);
+  }
+
+  private List<String> parcelsOf(Deployment program) {
+    return ann.rowsAt("t0", program).stream().map(row -> row.replaceAll(" v\\d+$", "")).toList();
+  }
+}
