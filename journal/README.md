@@ -193,6 +193,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
+- [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
+- [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
+- [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
+- [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
+- [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)
+- [A filter took NaN for the largest number](a-filter-took-nan-for-large.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
 - [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
@@ -204,6 +210,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [An old disk erased the facts of a site that had been restored](an-old-disk-erased-a-restored-sites-facts.md)
+- [A resumed history load left a new column out](a-resumed-history-load-left-a-new-column-out.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
@@ -322,6 +329,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [What the fixes cost in speed](what-the-fixes-cost.md)
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [The checks from outside, a second time](checks-from-outside-a-second-time.md)
+- [The checks from outside, a third time](checks-from-outside-a-third-time.md): what the promise check had let pass, and writers that race closes.
 - [Q1: a question was done without its answers](q1-a-question-was-done-without-its-answers.md): a stream that a depot's log does not mention is closed as far as its others.
 - [Q1: a question was empty while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
