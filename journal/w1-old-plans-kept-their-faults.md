@@ -35,6 +35,8 @@ To suspend for that would end every `reached` that was added with the default `s
 - The search for old plans ran on the thread that loads new ones, so a few costly programs could keep a restarted node from following the catalog for minutes. It has its own thread now (`SlowPlanningTest`).
 - The comparison suspended healthy programs in one simulator seed of 200. This build now marks each plan that it makes (`StoredPlan.ofThisBuild`), and never suspects a marked one. The mark is in the packing and not in the digest, so earlier builds read and keep it. The simulator's other planner leaves it off, and so still tries the comparison.
 - We held it again against plans of 08e68a77: 86 examples and shapes of the benchmark, each whole, with a start, with an end and on the shards. Two were named when they had an end, since the old guard put a constant into the lives of their tables. Constants no longer count.
-- Of 1,188 random programs it named 47. Five only had one wait for every depot, where this build has one for a table's depots and a shorter one for all. That is now allowed for, and those five gave no wrong answer on random facts. One more of that kind is still named. The others that we read have a time that may have no value, or equal times, which are the faults in question. `EarlierBuildsTest` has both cases.
+- Of 1,188 random programs it named 47. Five only had one wait for every depot, where this build has one for a table's depots and a shorter one for all. That is now allowed for, and those five gave no wrong answer on random facts. The others that we read have a time that may have no value, or equal times, which are the faults in question. `EarlierBuildsTest` has both cases.
+- One more of that kind was still named, since the other wait had to be shorter by a constant. It may also be as long, or shorter by a bucket. That is allowed for now, as the earlier builds merged such waits too.
+  Among the plans that 08e68a77 makes for 1,200 more random programs, the comparison named four before this change and none after it. `EarlierBuildsTest` has three such rules, and each is still named with a wait that is too short.
 - We found no way to a loop, a lost answer or a repeat. A run is now known by its start too, so a new plan that equals the old one cannot be taken for it.
 - `AnswersBeforeStartTest` now plants its faulty plan under another source. Its plan and assertions are the same, so it is as strict.

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.bound.PartialCalls;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
@@ -124,12 +125,17 @@ public final class EarlierPlanners {
 
   /**
    * Earlier builds awaited every depot where this one awaits those of a whole table, and so had no
-   * use for a shorter wait beside that one.
+   * use for another wait that is no longer. Of two that cover each other, one is kept.
    */
   private static List<Wait> asEarlier(List<Wait> waits, List<Term.Variable> given) {
-    return waits.stream()
-        .filter(wait -> waits.stream().noneMatch(other -> wasCoveredBy(wait, other, given)))
-        .toList();
+    var kept = new ArrayList<>(waits);
+    for (int i = kept.size() - 1; i >= 0; i--) {
+      Wait wait = kept.remove(i);
+      if (kept.stream().noneMatch(other -> wasCoveredBy(wait, other, given))) {
+        kept.add(i, wait);
+      }
+    }
+    return kept;
   }
 
   private static boolean wasCoveredBy(Wait wait, Wait other, List<Term.Variable> given) {
@@ -137,17 +143,14 @@ public final class EarlierPlanners {
         && other instanceof Wait.Close(String stream, Wait.Group group, List<Term> times)
         && stream.equals(close.stream())
         && Wait.Group.isWholeTable(group.body(), given::contains)
-        && !wait.equals(other)
         && times.stream()
-            .allMatch(high -> close.through().stream().anyMatch(low -> isEarlier(low, high)));
+            .allMatch(high -> close.through().stream().anyMatch(low -> isNoLater(low, high)));
   }
 
-  private static boolean isEarlier(Term low, Term high) {
-    if (mayHaveNoValue(low) || mayHaveNoValue(high)) {
-      return false;
-    }
-    Linear gap = Linear.of(high).minus(Linear.of(low));
-    return gap.isConstant() && gap.constant() > 0;
+  private static boolean isNoLater(Term low, Term high) {
+    return !mayHaveNoValue(low)
+        && !mayHaveNoValue(high)
+        && Order.atMost(Linear.of(low), Linear.of(high));
   }
 
   private static boolean mayAskForNothing(Wait wait, Literal.Point point) {

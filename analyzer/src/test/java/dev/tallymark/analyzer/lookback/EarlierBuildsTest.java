@@ -77,6 +77,26 @@ class EarlierBuildsTest {
     assertThat(mayBeUnsafe(written, rule.formatted("", "4h"))).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "u <= bucket(t, 1h)",
+        "e = \"d001\", u <= t + 5h",
+        "route_stop(_, e), u <= t + 5h"
+      })
+  void norIfTheOtherWaitIsNoLongerInSomeOtherWay(String other) {
+    String rule =
+        """
+        out(p) :- scan{parcel: q, at: t}, p = q,
+                  !{ dispatch{depot: e, at: u}, %s,
+                     !{ %s dispatch{depot: d, at: v}, v <= t + %s } }.
+        """;
+    String written = rule.formatted(other, "region(d, _),", "5h");
+
+    assertThat(mayBeUnsafe(written, rule.formatted(other, "", "5h"))).isFalse();
+    assertThat(mayBeUnsafe(written, rule.formatted(other.replace("5h", "4h"), "", "4h"))).isTrue();
+  }
+
   /** The second rule is planned as an earlier build planned the first. */
   private static boolean mayBeUnsafe(String written, String planned) {
     return EarlierPlanners.mayBeUnsafe(
