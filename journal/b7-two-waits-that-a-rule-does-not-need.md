@@ -1,5 +1,7 @@
 # B7: waits that a rule does not need
 
+**Found by** the project's own records at 08e68a77, for `d != "d001"`, and by the promise check, for `hop`. Who first met the other two is not on record.
+
 They delayed answers and never changed them. Three are fixed, and one cannot be fixed by closes alone. `NeedlessWaitsTest` has all four.
 
 ## A table that does not list every depot

@@ -1,5 +1,7 @@
 # Blinded programs could not be planned again
 
+**Found by** the simulator, in its campaigns with replacements (such as seeds 2027939 and 10028180), and by planning random programs and the probes of `why` for them.
+
 **How it showed.** A program with blinded columns was accepted, and then refused as `blinded-mixed` with a `start`, as a replacement or for a new table. That was about one blinded seed in a hundred. `why` was refused for some others.
 
 | cause | fix |
@@ -16,8 +18,30 @@ The first three are tried last, and only for rules that were made from a program
 
 **Cost.** Such a run is planned twice more before it is accepted or refused. A point whose lookup is joined to a fact also waits for that fact's own depot to close its time.
 
-**What is left.** A lookup whose results are used is still refused if no atom of a stream in its rule has the blinded value. And a few random programs with many quotients in their windows, 3 of 885 chains, are too complex to plan beside their predecessors. `PlansBesidePredecessorsTest` pins both, and we wrote no fix for either.
-A lookup that was joined to a derived relation would wait for that relation, and so could move a row's stamp past the end of its version. The steps of the costly plans are spread over five passes.
+## Lookups that were still refused
+
+| cause | fix |
+| --- | --- |
+| A point used what a table has for a blinded value, and the rule had that value from a derived relation. To join the lookup to that relation would wait for it, and so could move a row's stamp | `ValueOrigins` gives the relation a copy with the depot and the clock of the fact that the value comes from. The lookup is joined to that fact, whose clock is never after the row's stamp |
+| Such a lookup lay in a point within another, and the fact outside both | The fact is sought in every enclosing body |
+| A negation looked a blinded value up among constants that a recursion begins with | `MatchListedValues` pairs them there too, which makes it a lookup of the same kind |
+| Two lookups of one point shared a variable. The compiler then failed on the relation that it had made for the first, and the change got 422 | `HoistValueTests` knows its own relations |
+| The probes of `why` never got any of these further rewrites, since they count as written programs | They get them (`QuestionPlan.ofProbe`) |
+| A probe asked whether a count has no value, in a negation that only the shards could decide. That gave `blinded-ordered` | A count that nothing tests cannot fail, so the probe does not ask |
+
+**Tests.** `PlansBesidePredecessorsTest`, `MixedColumnQuestionsTest`, and `BlindedLookupsTest`, which holds the rows against the oracle.
+Of about 3,900 first probes for random blinded programs, 16 were refused for their blinded values. Two of those still are.
+Seeds 2027939 and 10028180 pass. The program of the second was mended by the limit for each relation that is described below, and now has a scripted test. We could not make the first fail in a script.
+
+**Cost.** Such a point also waits for the close of the fact that the value comes from, at that fact's own depot. If the value can come from several streams, it waits there for each. A probe that is refused takes one more attempt.
+
+**What is left.**
+
+- A lookup for the value of a derived relation is still refused if its rule lies beneath another point, or if some rule computes that value or lists it. The point above does not see the fact's clock, and could wait longer than it did.
+- `why` is refused if a count that the program never works out compares a constant with blinded values. `MixedColumnQuestionsTest` pins it.
+- A few random programs with many quotients in their windows, 3 of 885 chains, are too complex to plan beside their predecessors. `PlansBesidePredecessorsTest` pins one, which takes three quarters of a draft's budget alone, and over 64 drafts beside its predecessor, where 16 are allowed.
+  In a profile, three quarters of that time went into the lifetimes of tables, which are derived again for each placement that is tried. But the last quarter alone uses up the budget, so it would not help to remember them.
+  Nor did we make those lifetimes coarser. A table may forget a row only because another drops repeats by the same bounds, so bounds of two precisions could give a false answer.
 
 ## Attempts to break it
 

@@ -6,8 +6,9 @@
 
 **Cause.** A probe takes a rule apart. A tick inside a count may then be left without the negation whose wait made it lawful.
 
-**Fix, in part.** Such a probe is planned again without that check. All its rows are true, so it shows that a row is derived, or that it waits. It cannot show that a row is ruled out, since a tick that the row rests on may not have been made yet. That verdict is still refused, as it was for three of the four, and `WhyOfInnerTicksTest` pins it.
-To give it, `why` would have to know how far each shard has made the probe's ticks.
+**Fix.** Such a probe is planned again without that check. All its rows are true, so it shows that a row is derived, or that it waits.
+A row of the probe may be missing, since a tick that it rests on may not have been made yet. But no candidate rests on such a tick. So the row is ruled out if it has no candidate, or if rows that the probe did give refute every one (`Candidates.areAllRefuted`).
+In any other case that verdict is still refused, as when the rule goes on to read a relation that has a tick, or depends on private values.
 
 Eight others were told that the row has too many ticks to look through. That refusal keeps the next tick from speaking for all later ones, and we left it. One probe would have put blinded values in order.
 

@@ -47,23 +47,38 @@ public final class Compiler {
   /** A plan that is right only on the facts of its look-back, and the analysis behind it. */
   public record Compiled(Analysis analysis, Plan plan, LookBack lookBack) {}
 
-  /** {@code own} are the version's rules as they were written. */
-  record Run(Analysis own, Analysis analysis, StartPoint startPoint) {}
+  /**
+   * @param own the version's rules as they were written
+   * @param isProbe whether even those were put together from the rules of an accepted program
+   */
+  record Run(Analysis own, Analysis analysis, StartPoint startPoint, boolean isProbe) {
+    Run(Analysis own, Analysis analysis, StartPoint startPoint) {
+      this(own, analysis, startPoint, false);
+    }
+
+    Run asProbe() {
+      return new Run(own, analysis, startPoint, true);
+    }
+  }
 
   /** Plans the rules that are made from one program. */
   private static final class Planning {
     private final Analysis written;
+    private final boolean isProbe;
     private final Layout layout;
     private Optional<Boolean> isAccepted = Optional.empty();
 
-    Planning(Analysis written, Layout layout) {
-      this.written = written;
+    Planning(Run run, Layout layout) {
+      written = run.own;
+      isProbe = run.isProbe;
       this.layout = layout;
     }
 
     Result<Plan> plan(Analysis made) {
       return Planner.plan(
-          made, layout, () -> !made.program().equals(written.program()) && isAccepted());
+          made,
+          layout,
+          () -> isProbe || (!made.program().equals(written.program()) && isAccepted()));
     }
 
     private boolean isAccepted() {
@@ -217,7 +232,7 @@ public final class Compiler {
    */
   static Result<Compiled> plan(Run run, Layout layout, StartPoint startPoint) {
     Analysis whole = run.analysis;
-    var planning = new Planning(run.own, layout);
+    var planning = new Planning(run, layout);
     long until = startPoint.scope().until();
     if ((until == Time.FOR_EVER && startPoint.start() == Time.NEVER)
         || ExactStamps.holdFor(whole)) {

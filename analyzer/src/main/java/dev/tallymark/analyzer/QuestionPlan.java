@@ -31,9 +31,19 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         .then(run -> plan(run, layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
   }
 
+  /** The same for rules that are parts of an accepted program, which may be rewritten further. */
+  public static Result<QuestionPlan> ofProbe(
+      Program parts, Layout layout, StartPoint asked, long expiredThrough) {
+    return Compiler.analyze(parts, asked, _ -> Result.of(parts, List.of()))
+        .then(
+            run ->
+                plan(
+                    run.asProbe(), layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
+  }
+
   /**
-   * The same for rules that are parts of an accepted program, and may lack the wait for a tick.
-   * Their rows are true, but one that rests on a tick may be missing when the question ends.
+   * The same for such parts that may lack the wait for a tick. Their rows are true, but one that
+   * rests on a tick may be missing when the question ends.
    */
   public static Result<QuestionPlan> withLooseTicks(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
@@ -41,7 +51,7 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         .then(
             analysis ->
                 plan(
-                    new Compiler.Run(analysis, analysis, asked),
+                    new Compiler.Run(analysis, analysis, asked).asProbe(),
                     layout,
                     kept(analysis, asked, expiredThrough)));
   }

@@ -57,6 +57,83 @@ class MixedColumnQuestionsTest {
         .isEqualTo(Verdict.NO_CANDIDATE.name());
   }
 
+  /** The probe asks whether both aggregates hold, in one negation that the depots cannot decide. */
+  @Test
+  void orDoSoBesideAnAggregateOverOtherDepots() {
+    Deployment program =
+        fleet.deploy(
+            "listed",
+            """
+            .decl out(at: time) .output out
+            out(t) :- pack{at: t, item: p}, m = max u : { move{parcel: p, at: u}, u < t },
+                      count : { quota(p, n) } >= 1.
+            """,
+            StartPoint.BEGINNING);
+    assertThat(verdict(program, Map.of("at", 5L))).isEqualTo(Verdict.NO_CANDIDATE.name());
+
+    fleet.play(new Fact("pack", "d000", 5, List.of(5L, "a", "b", "d000")));
+    fleet.closeAll(9, "d000", "d001", "d002");
+    assertThat(verdict(program, Map.of("at", 5L))).isEqualTo(Verdict.REFUTED.name());
+  }
+
+  @Test
+  void aCountMayPutTheParcelsOfOneDepotInOrder() {
+    Deployment program =
+        fleet.deploy(
+            "ordered",
+            """
+            .decl out(at: time) .output out
+            out(t) :- pack{at: t, container: c, depot: d}, scan{parcel: c, depot: d},
+                      n = count : { pack{at: u, item: i, depot: d}, u <= t - 2, t - 6 <= u, i <= c,
+                                    !pack{at: u + 4, item: i, container: i} }.
+            """,
+            StartPoint.BEGINNING);
+
+    assertThat(verdict(program, Map.of("at", 5L))).isEqualTo(Verdict.NO_CANDIDATE.name());
+  }
+
+  @Test
+  void aRecursionMayMixAConstantWithParcels() {
+    Deployment program =
+        fleet.deploy(
+            "chain",
+            """
+            .decl out(parcel: symbol, at: time) .output out
+            out("a", t) :- move{at: t}, !{ pack{at: u}, u = t + 1 }.
+            out(c, t) :- pack{at: t, item: i, container: c}, out(i, u), u < t.
+            """,
+            StartPoint.BEGINNING);
+
+    assertThat(verdict(program, Map.of("at", 5L))).isEqualTo(Verdict.NO_CANDIDATE.name());
+
+    fleet.play(new Fact("move", "d000", 1, List.of("a", "d000", "d001", 1L)));
+    fleet.play(new Fact("pack", "d000", 5, List.of(5L, "a", "b", "d000")));
+    fleet.play(new Fact("pack", "d000", 6, List.of(6L, "z", "y", "d000")));
+    assertThat(verdict(program, Map.of("parcel", "b", "at", 5L))).isEqualTo(Verdict.WAITING.name());
+    fleet.closeAll(9, "d000", "d001", "d002");
+    assertThat(verdict(program, Map.of("parcel", "b", "at", 5L))).isEqualTo(Verdict.DERIVED.name());
+    assertThat(verdict(program, Map.of("parcel", "y", "at", 6L))).isEqualTo(Verdict.REFUTED.name());
+  }
+
+  /** The program's plan never works the count out, since any count passes. A probe does. */
+  @Test
+  @KnownBug("blinded")
+  void aCountThatDecidesNothingMayCompareAConstantWithParcels() {
+    Deployment program =
+        fleet.deploy(
+            "idle",
+            """
+            .decl seen(parcel: symbol, at: time)
+            seen("b", t) :- tick(5ms, t), !{ move{at: u}, u <= t }.
+            seen(p, t) :- pack{item: p, at: t}, !{ seen(_, u), u < t }.
+            .decl out(at: time) .output out
+            out(t) :- scan{at: t}, n = count : { move{parcel: p, at: t}, !{ seen(q, t), q != p } }, n >= 0.
+            """,
+            StartPoint.BEGINNING);
+
+    assertThat(verdict(program, Map.of("at", 4L))).isEqualTo(Verdict.NO_CANDIDATE.name());
+  }
+
   private String verdict(Deployment program, Map<String, Object> row) {
     try {
       return fleet.why(program, "out", row).verdict().name();

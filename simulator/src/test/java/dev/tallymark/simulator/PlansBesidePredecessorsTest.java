@@ -39,8 +39,20 @@ class PlansBesidePredecessorsTest {
     assertThat(refusals(rules.formatted(5, 6), rules.formatted(4, 8), Time.FOR_EVER)).isEmpty();
   }
 
+  /** The program of the simulator's seed 10028180, which has a constant in every column. */
   @Test
-  @KnownBug("a blinded value cannot be matched with an open one")
+  void aRecursionMayMixConstantsWithParcelsInThreeColumns() {
+    String rules =
+        """
+        .decl o(a: symbol, b: symbol, c: symbol) .output o
+        o("a", "c", "b") :- tick(%dms, t), region(d, _), !move{at: t + 3ms}.
+        o(q, p, q) :- pack{item: p}, o("a", q, "a"), p != "c".
+        """;
+
+    assertThat(refusals(rules.formatted(4), rules.formatted(3), Time.FOR_EVER)).isEmpty();
+  }
+
+  @Test
   void aCountMayUseWhatATableHasForABlindedValueOfADerivedRelation() {
     String rules =
         """
@@ -48,6 +60,19 @@ class PlansBesidePredecessorsTest {
         bag(i, p, t) :- pack{at: t, item: i, container: p, depot: "d001"}.
         .decl o(p: symbol) .output o
         o(p) :- bag(i, p, t), n = count : { quota(i, k), scan{parcel: p, at: u, weight: k}, u = t + %d }.
+        """;
+
+    assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();
+  }
+
+  /** The first lookup is joined to the fact, and the second shares a variable with it. */
+  @Test
+  void aCountMayLookUpTwoBlindedValues() {
+    String rules =
+        """
+        .decl o(p: symbol) .output o
+        o(p) :- pack{at: t, item: i, container: p, depot: "d001"},
+                n = count : { quota(i, k), quota(p, k), scan{parcel: p, at: u, weight: k}, u = t + %d }.
         """;
 
     assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();

@@ -36,13 +36,33 @@ class WhyOfInnerTicksTest {
   }
 
   @Test
-  @KnownBug("does not wait for its tick")
   void soIsOneWithNoCandidate() {
     scan("P", 1);
     closeAll(5 * HOUR);
 
     assertThatCode(() -> assertThat(verdictOn("Q")).isEqualTo(Verdict.NO_CANDIDATE))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void andOneThatIsRefuted() {
+    Deployment early =
+        fleet.deploy("early", RESTING.replace("at: t},", "at: t}, t < 2,"), StartPoint.BEGINNING);
+    scan("P", 1);
+    scan("P", 2);
+    closeAll(HOUR);
+
+    assertThat(fleet.why(early, "resting", Map.of("parcel", "P")).verdict())
+        .isEqualTo(Verdict.REFUTED);
+  }
+
+  @Test
+  void andOneWhoseCountIsAnother() {
+    scan("P", 1);
+    closeAll(5 * HOUR);
+
+    assertThat(fleet.why(resting, "resting", Map.of("parcel", "P", "hours", 3L)).verdict())
+        .isEqualTo(Verdict.REFUTED);
   }
 
   private Verdict verdictOn(String parcel) {

@@ -199,6 +199,8 @@ public final class Blinding {
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
     rules = HoistValueTests.apply(MatchListedValues.whereTheyMeetOpenOnes(rules, names), names);
     rules = split(rules, names, MOST_ROUNDS + program.relations().size());
+    List<Rule> paired = MatchListedValues.whereANegationLooksThemUp(rules, names);
+    rules = paired.equals(rules) ? rules : HoistValueTests.apply(paired, names);
     return with(program, names, PushValueTests.applyToRun(rules, names));
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.blind;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -10,6 +11,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Point;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -27,12 +29,16 @@ import java.util.stream.Stream;
  * watched(p), move{at: u} }} becomes {@code k = count : { watched(p) }, !{ k > 0, move{at: u} }},
  * where the count is 0 or 1. {@link PushValueTests} can then have the depots work that out. A
  * lookup whose results the point uses is instead joined, in a rule of its own, to the fact that has
- * the value.
+ * the value. If the rule has the value from a derived relation, {@link ValueOrigins} finds that
+ * fact.
  */
 final class HoistValueTests {
   private final Namespace names;
   private final Feeds feeds;
   private final BlindedColumns blinded;
+  private final Set<String> written;
+  private final ValueOrigins origins;
+  private final Set<String> beneathPoints;
   private final Set<Variable> outcomes = new HashSet<>();
   private final List<Rule> lookups = new ArrayList<>();
 
@@ -40,6 +46,14 @@ final class HoistValueTests {
     this.names = names;
     feeds = Feeds.of(program);
     blinded = BlindedColumns.of(program);
+    written = program.relations().keySet();
+    origins = new ValueOrigins(names, feeds, blinded);
+    List<String> read =
+        program.rules().stream()
+            .flatMap(rule -> Literals.atoms(Literals.points(rule.body())).stream())
+            .map(Literal.Atom::relation)
+            .toList();
+    beneathPoints = feeds.dependencies().beneath(read, _ -> false);
   }
 
   static List<Rule> apply(List<Rule> rules, Namespace names) {
@@ -50,18 +64,31 @@ final class HoistValueTests {
                 rule ->
                     new Rule(
                         rule.head(),
-                        pass.rewrite(rule.body(), pass.blinded.variables(rule.body())),
+                        pass.rewrite(
+                            rule.body(),
+                            List.of(),
+                            pass.blinded.variables(rule.body()),
+                            !pass.beneathPoints.contains(rule.head().relation())),
                         rule.span()))
             .toList();
-    return Stream.concat(rewritten.stream(), pass.lookups.stream()).toList();
+    return Stream.of(rewritten, pass.lookups, pass.origins.rulesFrom(rewritten))
+        .flatMap(List::stream)
+        .toList();
   }
 
-  private List<Literal> rewrite(List<Literal> body, Set<Variable> secrets) {
+  /**
+   * @param mayTrace false beneath a point, which does not see the clock of a value's fact, and
+   *     could then wait longer than it did
+   */
+  private List<Literal> rewrite(
+      List<Literal> body, List<Literal> around, Set<Variable> secrets, boolean mayTrace) {
+    List<Literal> enclosing = Stream.concat(body.stream(), around.stream()).toList();
     var rewritten = new ArrayList<Literal>();
     for (Literal literal : body) {
       if (literal instanceof Point point && !feeds.fixed(point)) {
-        Point inner = Points.with(point, rewrite(point.body(), blinded.variables(point, secrets)));
-        rewritten.addAll(hoisted(inner, secrets, body));
+        List<Literal> inner =
+            rewrite(point.body(), enclosing, blinded.variables(point, secrets), false);
+        rewritten.addAll(hoisted(withBody(point, inner, enclosing), secrets, enclosing, mayTrace));
       } else {
         rewritten.add(literal);
       }
@@ -69,15 +96,25 @@ final class HoistValueTests {
     return List.copyOf(rewritten);
   }
 
+  /** A point within it may now use the depot and the clock of a fact outside it. */
+  private static Point withBody(Point point, List<Literal> body, List<Literal> enclosing) {
+    Set<Variable> added = Variables.of(body);
+    added.removeAll(Variables.of(point.body()));
+    added.retainAll(Variables.of(enclosing));
+    added.removeAll(point.outer());
+    return with(point, Stream.concat(point.outer().stream(), added.stream()).toList(), body);
+  }
+
   /** The outcomes of the tests, and then the point that reads them. */
-  private List<Literal> hoisted(Point point, Set<Variable> secrets, List<Literal> enclosing) {
+  private List<Literal> hoisted(
+      Point point, Set<Variable> secrets, List<Literal> enclosing, boolean mayTrace) {
     var tested = new HashSet<>(point.outer());
     tested.retainAll(secrets);
     var around = new ArrayList<Literal>();
     var body = new ArrayList<>(point.body());
     var outer = new ArrayList<>(point.outer());
     for (Literal literal : point.body()) {
-      if (!body.contains(literal) || !feeds.fixed(literal) || !needsAValue(literal, tested)) {
+      if (!body.contains(literal) || !isFixed(literal) || !needsAValue(literal, tested)) {
         continue;
       }
       if (literal instanceof Aggregate count && outcomes.contains(count.result())) {
@@ -91,7 +128,7 @@ final class HoistValueTests {
       List<Literal> test = withWhatItShares(literal, body, outer);
       Set<Variable> given = Variables.of(test);
       boolean standsAlone =
-          test.stream().allMatch(feeds::fixed)
+          test.stream().allMatch(this::isFixed)
               && Stream.concat(Points.read(point).stream(), Points.counted(point).stream())
                   .noneMatch(variable -> given.contains(variable) && !outer.contains(variable));
       if (standsAlone) {
@@ -122,10 +159,27 @@ final class HoistValueTests {
         Variables.of(found).stream()
             .filter(variable -> fact.arguments().contains(variable) && !outer.contains(variable))
             .forEach(outer::add);
+      } else if (mayTrace
+          && literal instanceof Literal.Atom lookup
+          && Variables.of(lookup).stream().filter(tested::contains).toList()
+              instanceof List<Variable> values
+          && values.size() == 1
+          && origins.trace(values.getFirst(), enclosing).orElse(null)
+              instanceof ValueOrigins.Traced traced) {
+        around.add(traced.atom());
+        body.set(body.indexOf(lookup), joined(traced, values.getFirst(), lookup));
+        outer.addAll(Variables.ofTerms(List.of(traced.depot(), traced.clock())));
       }
     }
     around.add(with(point, List.copyOf(outer), List.copyOf(body)));
     return around;
+  }
+
+  /** A lookup that this pass has joined to a fact is fixed no longer. */
+  private boolean isFixed(Literal literal) {
+    return Literals.atoms(List.of(literal)).stream()
+            .allMatch(atom -> written.contains(atom.relation()))
+        && feeds.fixed(literal);
   }
 
   private Optional<Literal.Atom> factFor(
@@ -149,6 +203,25 @@ final class HoistValueTests {
     List<Literal> body = List.of(fact, lookup);
     Literal.Atom head = names.declare(lookup.relation() + "/found", row, body, lookup.span());
     lookups.add(new Rule(head, body, lookup.span()));
+    return head;
+  }
+
+  /** The same for a value that may come from the facts of several streams. */
+  private Literal.Atom joined(ValueOrigins.Traced traced, Variable value, Literal.Atom lookup) {
+    Set<Variable> row = Variables.of(lookup);
+    row.addAll(Variables.ofTerms(List.of(traced.depot(), traced.clock())));
+    Literal.Atom head =
+        names.declare(lookup.relation() + "/found", row, List.of(lookup), lookup.span());
+    for (ValueOrigins.Position source : traced.streams()) {
+      Relation stream = names.relation(source.relation());
+      var arguments = new ArrayList<Term>();
+      stream.columns().forEach(column -> arguments.add(names.fresh(column.name(), column.type())));
+      arguments.set(source.column(), value);
+      arguments.set(stream.indexOf(Column.Role.OWNER), traced.depot());
+      arguments.set(stream.indexOf(Column.Role.CLOCK), traced.clock());
+      var fact = new Literal.Atom(stream.name(), List.copyOf(arguments), lookup.span());
+      lookups.add(new Rule(head, List.of(fact, lookup), lookup.span()));
+    }
     return head;
   }
 

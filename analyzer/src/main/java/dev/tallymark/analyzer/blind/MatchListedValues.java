@@ -55,6 +55,58 @@ final class MatchListedValues {
     return apply(rules, names, true);
   }
 
+  /**
+   * The other way round, as in {@code scan{parcel: p}, !flagged(p)} where {@code flagged} has only
+   * listed values. The open column gets the variable of its own, and {@link HoistValueTests} can
+   * then join the pairs to the fact that has the blinded value.
+   */
+  static List<Rule> whereANegationLooksThemUp(List<Rule> rules, Namespace names) {
+    var pass = new MatchListedValues(names.program(rules), names, false);
+    for (Rule rule : rules) {
+      Set<Variable> tokens = pass.blinded.variables(rule.body());
+      List<Literal> body =
+          rule.body().stream()
+              .map(
+                  one ->
+                      one instanceof Literal.Negation negation
+                          ? pass.lookedUp(negation, tokens)
+                          : one)
+              .toList();
+      pass.rewritten.add(new Rule(rule.head(), body, rule.span()));
+    }
+    return pass.rewritten;
+  }
+
+  private Literal lookedUp(Literal.Negation negation, Set<Variable> tokens) {
+    var body = new ArrayList<Literal>();
+    for (Literal literal : negation.body()) {
+      if (!(literal instanceof Atom atom) || feeds.fixed(atom)) {
+        body.add(literal);
+        continue;
+      }
+      var arguments = new ArrayList<>(atom.arguments());
+      for (int column = 0; column < arguments.size(); column++) {
+        if (arguments.get(column) instanceof Variable token
+            && negation.outer().contains(token)
+            && tokens.contains(token)
+            && !blinded.has(atom.relation(), column)) {
+          Variable entry = names.fresh(token.name(), token.type());
+          arguments.set(column, entry);
+          List<Literal> open =
+              List.of(new Atom(atom.relation(), List.copyOf(arguments), atom.span()));
+          if (ListedValues.of(entry, open, feeds, blinded, names).orElse(null)
+              instanceof List<Listing> listings) {
+            body.add(pair(token, entry, listings, atom.span()));
+          } else {
+            arguments.set(column, token);
+          }
+        }
+      }
+      body.add(new Atom(atom.relation(), List.copyOf(arguments), atom.span()));
+    }
+    return Points.with(negation, List.copyOf(body));
+  }
+
   private static List<Rule> apply(List<Rule> rules, Namespace names, boolean listsBeside) {
     var pass = new MatchListedValues(names.program(rules), names, listsBeside);
     for (Rule rule : rules) {

@@ -74,6 +74,28 @@ final class Candidates {
     return fates(0, List.of(), Set.of(), closes);
   }
 
+  /**
+   * Whether each candidate is refuted by rows that the probe has given. No candidate rests on a
+   * tick that the fleet makes, so that holds even if some later rows are missing. Call it after
+   * {@link #judge}.
+   */
+  boolean areAllRefuted() {
+    return phases.isEmpty()
+        || phases.getFirst().byParent.getOrDefault(List.of(), List.of()).stream()
+            .allMatch(row -> isRefuted(0, row));
+  }
+
+  private boolean isRefuted(int number, List<Term> row) {
+    PhaseRows rows = phases.get(number);
+    return rows.phase.exact()
+        && (rows.failed.contains(row)
+            || !rows.witnessed(row).isEmpty()
+            || (number + 1 < phases.size()
+                && rows.phase.hasOneSuccessor()
+                && phases.get(number + 1).byParent.get(row) instanceof List<List<Term>> next
+                && next.stream().allMatch(one -> isRefuted(number + 1, one))));
+  }
+
   private List<Fate> fates(
       int number, List<Term> parent, Set<AwaitedCloses.Close> inherited, Cut closes) {
     var fates = new ArrayList<Fate>();
@@ -146,7 +168,7 @@ final class Candidates {
       add(need, subject, probe, nextWaits);
       // What can come at any time, as a threshold can, never fails for good.
       failures =
-          phase.next().isEmpty() || need.stream().anyMatch(wait -> wait.through().isEmpty())
+          phase.cannotFailNext() || need.stream().anyMatch(wait -> wait.through().isEmpty())
               ? Optional.empty()
               : Optional.of(probe.output(phase.key(), Subject.join(phase.body(), List.of(fails))));
     }

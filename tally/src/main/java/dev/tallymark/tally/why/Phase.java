@@ -62,6 +62,22 @@ record Phase(
     return next.stream().anyMatch(Literal.Atom.class::isInstance);
   }
 
+  /** Whether the next phase adds only counts that nothing tests, if anything. */
+  boolean cannotFailNext() {
+    var bound = new HashSet<>(Variables.of(body));
+    return next.stream()
+        .allMatch(
+            literal ->
+                literal instanceof Literal.Aggregate count
+                    && count.fold() == Literal.Fold.COUNT
+                    && bound.add(count.result()));
+  }
+
+  /** Whether the next phase has at most one binding for each of this phase. */
+  boolean hasOneSuccessor() {
+    return !isFollowedByAtoms() && next.stream().noneMatch(Literal.Range.class::isInstance);
+  }
+
   private static List<Literal> positiveAtoms(Subject subject, List<Literal> body) {
     return body.stream()
         .filter(

@@ -58,7 +58,8 @@ record Probes(
     return run(
         caller.accept(
             source,
-            layout -> ends.during(() -> QuestionPlan.of(probe, layout, facts, expiredThrough))),
+            layout ->
+                ends.during(() -> QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))),
         enough);
   }
 

@@ -102,6 +102,11 @@ final class VerdictProbe {
     return candidates.stream().flatMap(one -> one.judge(rows, closes).stream()).toList();
   }
 
+  /** Whether the row is ruled out, whatever ticks the probe has lacked. Call it after judging. */
+  boolean refutesEveryCandidate() {
+    return candidates.stream().allMatch(Candidates::areAllRefuted);
+  }
+
   /** Those of the depots that could hold the facts of a candidate. */
   List<String> possibleOwners(List<String> depots) {
     var owners = new LinkedHashSet<String>();

@@ -178,7 +178,7 @@ public final class Why {
           }
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
           Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
-          if (isRuledOut(absent) && looseTicks.isPresent()) {
+          if (isRuledOut(absent) && looseTicks.isPresent() && !probe.refutesEveryCandidate()) {
             throw looseTicks.get();
           }
           if (isRuledOut(absent) && ticks.leavesOutLaterTicks()) {
