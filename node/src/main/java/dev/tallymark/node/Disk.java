@@ -16,7 +16,9 @@ public interface Disk {
       FULL,
       CORRUPT,
       /** The device failed a call, which says nothing yet about the data. */
-      IO_ERROR
+      IO_ERROR,
+      /** The disk is sound, but the catalog on it has lost what the running node rests on. */
+      FORGOTTEN
     }
 
     private final Kind kind;
@@ -58,6 +60,17 @@ public interface Disk {
 
   /** Records durably that the node is whole again, so that none of those holds its latest data. */
   default void supersedeDamagedStores() {}
+
+  /**
+   * Whether the store cannot have gone back in time since {@link #markCurrent}. It is false
+   * whenever the host cannot be sure, as after a restart of the whole machine.
+   */
+  default boolean isKnownToBeCurrent() {
+    return false;
+  }
+
+  /** A quorum has confirmed the copy of the catalog that this store holds. */
+  default void markCurrent() {}
 
   /** Room on the same disk for state that outgrows memory. */
   default Scratch scratch() {
