@@ -52,6 +52,9 @@ A plan that goes by last values has the field `lastValues`, and so has every lat
 In doubt it chooses the later stamps, so a run that lost the field would wait longer and lose no row. An old tally node cannot read the field, and plans that program again in its own way.
 If a salvaged catalog has only a plan's digest, the program is compiled to see whether that digest has the field. The promise check found that case in our first draft.
 
+**The fix at first lost counts.** A tester upgraded real processes from 08e68a77, and then resumed such a program or changed its priority. Those two calls plan the next run on the threads that examine new programs, and did not read the field. So each lost the counts of one window.
+`Examiner.following` now reads it there (`ApiTest` and `ReplannedHandoverTest`). We then went through every other call of the compiler: the rest plan a new program, a trial or a question, or only judge a text whose runs `RunPlanner` plans.
+
 **Tests.** `NeedlessWaitsTest`, `SlidingWindowStampsTest`, `ComputedWaitsTest`, `EarlierBuildsTest` and two mutants. The promise check's model had been given the late stamp, so that it reported only the wait. It now has the end of the window, which demands each row sooner.
 
 **Cost.** A program that an earlier build planned with `hop`, or with any `range` that has a step, keeps the longer wait in all its versions, until it is deleted and added again. So does one that is added while an old tally node runs, and that one starts again once.

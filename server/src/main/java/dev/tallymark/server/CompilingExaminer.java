@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -29,6 +30,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
@@ -63,7 +65,12 @@ public final class CompilingExaminer implements Examiner {
   private final Genesis genesis;
 
   /** A restored version's predecessors may see a later revision than it does. */
+  private final Genesis allRevisions;
+
   private final IntFunction<Schema> revisions;
+
+  /** The run that its plans go on from, if any. */
+  private final Optional<Deployment> earlierRun;
 
   private final FairExecutor threads;
   private final Reservations reservations;
@@ -71,17 +78,21 @@ public final class CompilingExaminer implements Examiner {
   CompilingExaminer(Genesis genesis) {
     this(
         genesis,
-        revisionsOf(genesis),
+        genesis,
+        Optional.empty(),
         new FairExecutor("compile", THREADS, MAX_WAITING),
         new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000));
   }
 
   private CompilingExaminer(
       Genesis genesis,
-      IntFunction<Schema> revisions,
+      Genesis allRevisions,
+      Optional<Deployment> earlierRun,
       FairExecutor threads,
       Reservations reservations) {
-    this.revisions = revisions;
+    this.allRevisions = allRevisions;
+    revisions = revisionsOf(allRevisions);
+    this.earlierRun = earlierRun;
     this.reservations = reservations;
     this.genesis = genesis;
     this.threads = threads;
@@ -90,7 +101,17 @@ public final class CompilingExaminer implements Examiner {
   @Override
   public CompilingExaminer atRevision(int schemaRevision) {
     return new CompilingExaminer(
-        genesis.atRevision(schemaRevision), revisions, threads, reservations);
+        genesis.atRevision(schemaRevision), allRevisions, earlierRun, threads, reservations);
+  }
+
+  @Override
+  public CompilingExaminer following(Deployment run) {
+    return new CompilingExaminer(
+        allRevisions.atRevision(run.schemaRevision()),
+        allRevisions,
+        Optional.of(run),
+        threads,
+        reservations);
   }
 
   private static IntFunction<Schema> revisionsOf(Genesis genesis) {
@@ -206,7 +227,13 @@ public final class CompilingExaminer implements Examiner {
       LocalWork localWork,
       FleetProfile fleet,
       Runnable poll) {
-    Verdict verdict = verdict(compile(genesis, revisions, source, startPoint, localWork, poll));
+    RangeEnds ends =
+        earlierRun
+            .map(run -> ProgramRangeEnds.of(run, allRevisions))
+            .orElse(RangeEnds.AT_LAST_VALUE);
+    Verdict verdict =
+        verdict(
+            ends.during(() -> compile(genesis, revisions, source, startPoint, localWork, poll)));
     return verdict instanceof Accepted accepted && !fleet.depots().isEmpty()
         ? accepted.with(estimate(source, accepted.compiled(), fleet, poll))
         : verdict;

@@ -49,6 +49,11 @@ public interface Examiner {
     return this;
   }
 
+  /** One that plans a later run of this one, so that its rows keep their stamps. */
+  default Examiner following(Deployment run) {
+    return atRevision(run.schemaRevision());
+  }
+
   /**
    * The catalog of this version has the program that was examined last under this name, or has
    * refused it.

@@ -167,7 +167,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
             return;
           }
           programs.examine(
-              programs.examiner().atRevision(program.schemaRevision()),
+              programs.examiner().following(program),
               session.exchange(),
               new Source(program.name() + ".dl", program.source()),
               program.startAfter(progress),

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Recount;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
@@ -66,6 +68,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -95,6 +98,7 @@ class ApiTest {
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
   private volatile Function<Fleet, Catalog> catalogOf = CutOffCatalog::new;
   private final List<Runnable> awaitingSync = new CopyOnWriteArrayList<>();
+  private volatile long savedProgress = Time.NEVER;
   private volatile boolean syncsHang;
   private volatile boolean fallsQuiet;
   private volatile boolean knowsTheCatalog;
@@ -150,6 +154,11 @@ class ApiTest {
     }
 
     private Runnable wake = () -> {};
+
+    @Override
+    public void savedProgress(Deployment program, Consumer<Long> done) {
+      done.accept(savedProgress);
+    }
 
     @Override
     public boolean isKnownToBeRemoved(Deployment program) {
@@ -306,6 +315,44 @@ class ApiTest {
               assertThat(program.quotas()).isEqualTo(5);
               assertThat(program.priority()).isEqualTo(Lane.CRITICAL);
             });
+  }
+
+  /** An examiner that is not told of the run would give its rows other stamps, and lose some. */
+  @Test
+  void aResumeAndAChangeOfPriorityArePlannedAsTheRunBeforeThemWas() throws Exception {
+    var catalog = new RacedCatalog(genesis().fleet().with(1, Retention.FOR_EVER));
+    catalogOf = _ -> catalog;
+    savedProgress = 1_000;
+    var followed = new CopyOnWriteArrayList<String>();
+    Examiner examiner =
+        new Examiner() {
+          @Override
+          public Examiner following(Deployment run) {
+            followed.add(run.name());
+            return this;
+          }
+
+          @Override
+          public void examine(
+              String caller,
+              Source source,
+              StartPoint startPoint,
+              Optional<LocalWork> localWork,
+              FleetProfile fleet,
+              BooleanSupplier abandoned,
+              Consumer<Verdict> done) {
+            done.accept(new Refused("", Json.object()));
+          }
+        };
+    this.<Tally>serve(
+        new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, examiner, access()));
+
+    assertThat(head(call("PUT /v1/programs/p/priority", "{\"priority\": \"critical\"}")))
+        .contains(" 200 ");
+    assertThat(followed).containsOnly("p");
+    followed.clear();
+    assertThat(head(call("POST /v1/programs/p/resume?quotas=5", ""))).contains(" 200 ");
+    assertThat(followed).containsOnly("p");
   }
 
   @Test
