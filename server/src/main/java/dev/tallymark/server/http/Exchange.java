@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class Exchange {
   private boolean midLine;
   private Identities.@Nullable Identity identity;
   private int holds;
+  private long heldNanos;
   private @Nullable ObjectNode remarks;
 
   private ReplyMemory.@Nullable Hold hold;
@@ -99,15 +101,22 @@ public final class Exchange {
   <T> void hold(Consumer<Consumer<T>> question, Consumer<T> then) {
     holds++;
     request().pause();
+    long since = System.nanoTime();
     // The answer may come long after the connection has gone, and must not keep its buffers alive.
     var waiting =
         new AtomicReference<Consumer<T>>(
-            answer -> loop.execute(() -> release(() -> then.accept(answer))));
+            answer -> loop.execute(() -> release(since, () -> then.accept(answer))));
     whenFinished(() -> waiting.set(_ -> {}));
     question.accept(answer -> requireNonNull(waiting.get()).accept(answer));
   }
 
-  private void release(Runnable step) {
+  /** How long it has been held, in all. */
+  long heldMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(heldNanos);
+  }
+
+  private void release(long since, Runnable step) {
+    heldNanos += System.nanoTime() - since;
     step(step);
     if (--holds == 0) {
       request().resume();

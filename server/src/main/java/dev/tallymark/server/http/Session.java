@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.depot.Depot;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.server.host.Life;
@@ -17,6 +18,11 @@ import java.util.function.Function;
  * one.
  */
 final class Session<R> {
+  private static final long DEPOT_DEADLINE_MILLIS = 4_000;
+
+  /** A shorter wait is not counted, and a depot is always given this long. */
+  private static final long BRIEF_MILLIS = 500;
+
   private final Exchange exchange;
   private final Supervisor<R> supervisor;
   private final Life life;
@@ -35,6 +41,17 @@ final class Session<R> {
             .map(caller -> new Machines<>(new CallerCatalog(own.catalog(), caller), own.role()))
             .orElse(own);
     exchange.whenFinished(life.whenEnded(() -> exchange.later(() -> exchange.refuse(cutShort()))));
+    if (own.role() instanceof Depot && exchange.heldMillis() > BRIEF_MILLIS) {
+      exchange.deadline(
+          Math.max(BRIEF_MILLIS, DEPOT_DEADLINE_MILLIS - exchange.heldMillis()), this::giveUp);
+    }
+  }
+
+  /** The depot's own deadline knows nothing of the time that the call has waited before. */
+  private void giveUp() {
+    if (!exchange.response().headWritten()) {
+      throw Problem.cutShort("the call has waited for the catalog or the disk, and its time is up");
+    }
   }
 
   Exchange exchange() {

@@ -553,6 +553,50 @@ class ApiTest {
   }
 
   @Test
+  void theWaitForTheCatalogCountsAgainstADepotsDeadline() throws Exception {
+    var slow = new AtomicBoolean();
+    catalogOf =
+        fleet -> {
+          var all = Map.copyOf(fleet.tokens());
+          fleet.tokens().clear();
+          return new Catalog() {
+            @Override
+            public Fleet current() {
+              return fleet;
+            }
+
+            @Override
+            public void watch(Consumer<Fleet> watcher) {}
+
+            @Override
+            public void propose(Change change, Consumer<Outcome> done) {
+              done.accept(Outcome.UNKNOWN);
+            }
+
+            @Override
+            public void refresh(Consumer<Boolean> done) {
+              if (!slow.getAndSet(true)) {
+                done.accept(false);
+                return;
+              }
+              loop.after(
+                  3_000,
+                  () -> {
+                    fleet.tokens().putAll(all);
+                    done.accept(true);
+                  });
+            }
+          };
+        };
+    serveDepot();
+
+    BufferedReader reply = call("POST /v1/facts/reading", FactLinesTest.GOOD);
+
+    assertThat(head(reply)).contains("503", "Retry-After");
+    assertThat(reply.readLine()).contains("may or may not have taken effect");
+  }
+
+  @Test
   void aCallThatIsOpenWhenTheDiskFailsGets503() throws Exception {
     serveDepot();
     BufferedReader reply = call("POST /v1/facts/reading", FactLinesTest.GOOD);
