@@ -8,6 +8,6 @@
 
 **The fix.** Only the first event can say that. Each tally node lets answers expire by itself, so a new sink also asks every node how far that had come, and allows for the furthest. At a loss it saves its cursor, so that a restart stops too.
 
-**The test.** Three cases of `SinksTest`, and `PartialResultsIT.soIsOneThatHasHadAnswersButNoProgress`.
+**The test.** Two cases of `SinksTest`, with a third for what is no loss, and `PartialResultsIT.soIsOneThatHasHadAnswersButNoProgress`.
 
 **What it cost.** A new sink reads one page at each tally node. If it reads the oldest answers more slowly than they expire, it now stops.

@@ -9,7 +9,7 @@
 **The fix** has three parts.
 - A pair that goes on from a restored log first has the catalog start a new epoch. Its terms are above all earlier ones.
 - A whole copy that has all of the other, and more, is taken whatever its term. That covers machines that were rolled back with no mark of a restore, and sites that an earlier build restored. The extra entries were either committed, or are calls whose outcome was unknown.
-- If two whole copies end differently, and only the stronger is marked as restored, the owner holds its own against all twins before either is touched. It takes the other only if its own lacks something. This part came after the attempt below.
+- If two whole copies end differently, and only the stronger is marked as restored, the owner holds its own against all twins before either is touched. If its own lacks something, it takes the other. If neither does, the one with no mark is taken. This part came after the attempts below: the second showed that a backup in the owner won while no twin had seen the later facts.
 
 **The test.** The cases of `OldDiskAfterRestoreTest` fail without the fix, and each part has a mutant.
 
@@ -24,4 +24,3 @@ The whole owner then cut its log back at its next start, and 100 of 101 facts we
 Suppose that both machines were rolled back whole, past an entry that no twin had seen, and that the site went on. If one machine is then put back whole to a snapshot with that entry, it bears no mark and can have the later term.
 That looks just like the usual case, in which the stronger copy is live and the weaker is an old disk with an entry that was never committed. The usual case must heal without the tally nodes, and must keep facts that they have not seen yet, so the twins cannot decide it.
 Terms from the time of day would tell the two apart, but then an old copy that had run while cut off would always replace a newer disk that is brought back. `norDoesASnapshotOfAWholeMachineWithSuchAnEntry` shows it.
-By reading, a marked copy in the owner also still wins in that history, if no twin has seen any of the entries in which the two differ.

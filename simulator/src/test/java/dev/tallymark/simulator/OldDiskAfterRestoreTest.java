@@ -55,6 +55,16 @@ class OldDiskAfterRestoreTest {
     assertThatLaterFactsSurvive(node, asRestored(rollBackPastAnEntry(node)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void norIfNoTwinHasSeenTheLaterFactsEither(String node) {
+    FakeDisk.Copy old = rollBackPastAnEntry(node);
+    fleet.settle();
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.world.after(60_000, connect);
+    assertThatLaterFactsSurvive(node, asRestored(old));
+  }
+
   @Test
   @KnownBug("an old copy")
   void norDoesASnapshotOfAWholeMachineWithSuchAnEntry() {

@@ -170,12 +170,17 @@ final class Reconcile extends Session {
       return state.goesFurther();
     }
     // A restored copy does not replace one that may be live by its term alone. The owner holds its
-    // own against the twins first, and takes the other only if its own lacks something.
+    // own against the twins first, and the next hello has the replica do so too.
     boolean isContested =
         self.isRestored() ? order < 0 && !state.restored() : order > 0 && state.restored();
-    return isContested
-        ? self.oldCopies.lacking().isPresent() || mine.end().position() < peers.committed()
-        : order > 0;
+    if (!isContested) {
+      return order > 0;
+    }
+    // The twins can refute a copy, but cannot show that it is whole. If neither is refuted, the one
+    // with no mark is taken.
+    return self.oldCopies.lacking().isPresent()
+        || mine.end().position() < peers.committed()
+        || (self.isRestored() && self.isBorneOut() && state.lacking().isEmpty());
   }
 
   private static boolean areWholeCopies(Claim one, Claim other) {
@@ -203,6 +208,7 @@ final class Reconcile extends Session {
                 self.oldCopies.learn(lacking.get()); // the next weighing tells the catalog
                 listener.lost(OldCopyGuard.REASON);
               } else if (restored) {
+                restoreCheck().flatMap(RestoreCheck::furthestSeen).ifPresent(self.oldCopies::learn);
                 offerInANewEpoch();
               } else {
                 offer();

@@ -11,11 +11,13 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Holds a restored log against all that the fleet has seen of it, before the pair takes any call.
@@ -33,6 +35,9 @@ final class RestoreCheck {
   /** How long a log with no mark waits for the first twin. */
   private static final long BRIEF_MILLIS = 1_400;
 
+  private static final Comparator<LogPoint> BY_POSITION =
+      Comparator.comparingLong(LogPoint::position);
+
   private final Session session;
   private final boolean needsEveryTwin;
   private long waitedMillis;
@@ -42,6 +47,9 @@ final class RestoreCheck {
   private final Consumer<Optional<LogPoint>> done;
 
   private final Set<Twin> agreed = new HashSet<>();
+
+  /** The furthest point of each reply. */
+  private final List<LogPoint> named = new ArrayList<>();
 
   /** The catalog in a backup is old too, and may name other twins. */
   private boolean catalogIsFresh;
@@ -102,8 +110,9 @@ final class RestoreCheck {
     if (reply instanceof Reply.Ack ack) {
       say(twin, new Forward.Gone(ack.flow()));
     } else if (reply instanceof Reply.Open open) {
-      Order.decode(open.have())
-          .points()
+      List<LogPoint> points = Order.decode(open.have()).points().toList();
+      points.stream().max(BY_POSITION).ifPresent(named::add);
+      points.stream()
           .filter(point -> point.position() > 0 && self.oldCopies.isLacking(point))
           .findFirst()
           .ifPresentOrElse(point -> finish(Optional.of(point)), () -> agreed.add(twin));
@@ -111,6 +120,14 @@ final class RestoreCheck {
         finish(Optional.empty());
       }
     }
+  }
+
+  /** The furthest point that a twin or the catalog has seen committed. */
+  Optional<LogPoint> furthestSeen() {
+    return Stream.concat(
+            named.stream(), self.site().status().closedAhead().map(ClosedAhead::end).stream())
+        .filter(point -> point.position() > 0)
+        .max(BY_POSITION);
   }
 
   /** The tally nodes that it still waits for. */
