@@ -11,3 +11,7 @@
 **Tests.** `StartAfterTableTest` has a table and a shorter window, with a row at the very bound. `QuestionsAcrossTablesTest` has the question, and `HandoverTest` holds random programs against the oracle.
 
 **Cost.** None. Such a run no longer reads all history.
+
+**What is left.** We compared the look-back with and without a hand-over for 122 random programs that read a table and have a bounded look-back. One still read further back than a window.
+Its output also followed from a rule with no fact as its candidate, which negates the facts of a fixed date. The bound on candidates does not reach such a rule, so the table gets 422 once that date has expired.
+To leave the rule out would give up the rows that only it derives under the new table, and we did not try that. `StartAfterTableTest` pins it as a known bug.

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
@@ -38,9 +39,18 @@ class QuestionsAcrossTablesTest {
       new QuestionFleet(1, SCHEMA, Map.of("patience", List.of(List.of(20 * HOUR))), 1);
 
   /** One rule looks ahead and one back, so the rules that take over read further back than both. */
+  @Test
+  void noAnswerAfterATableIsSkippedOnceFactsHaveExpired() {
+    assertThatNoException().isThrownBy(() -> askAfterAnExpiry(96));
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {60, 96, 120})
-  void noAnswerAfterATableIsSkippedOnceFactsHaveExpired(int expiredHour) {
+  @ValueSource(ints = {60, 120})
+  void noneIsSkippedAfterAnEarlierOrALaterExpiry(int expiredHour) {
+    askAfterAnExpiry(expiredHour);
+  }
+
+  private void askAfterAnExpiry(int expiredHour) {
     putPatience(1, 130);
     scanEveryHour(90, 160);
     expireThrough(expiredHour);

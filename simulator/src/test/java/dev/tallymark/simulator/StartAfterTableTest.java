@@ -125,6 +125,21 @@ class StartAfterTableTest {
     assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "only just open v2");
   }
 
+  @Test
+  @KnownBug("a table for a reader with a fixed date")
+  void aRuleAboutAFixedDateThatHasExpiredBarsNoTable() {
+    String fixedDate = "o(d) :- region(d, _), !{ scan{depot: d, at: u}, 1h <= u, u <= 5h }.";
+    ann.deploy("p", LOST + fixedDate);
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(60 * HOUR), OptionalLong.empty()));
+    fleet.scan("expired", "d000", HOUR, "arrive");
+    close(100);
+    fleet.world.run(60_000);
+
+    assertThat(ann.putRegion("south", 100 * HOUR))
+        .as("a table for a reader with a fixed date")
+        .isEqualTo(done(100 * HOUR, "p"));
+  }
+
   private Deployment startAfterAShorterTable() {
     ann.putRegion("ten  hours", HOUR);
     ann.putRegion("2h", 20 * HOUR);
