@@ -53,6 +53,22 @@ class RosterTest {
   }
 
   @Test
+  void andThenTellsTheCatalogOfItsLogAgain() {
+    var rig = Rig.manual(0);
+    var before = rig.catalog.fleet();
+    Machine<DepotNode> newcomer = add(rig);
+    assertThat(rig.serving().append(newcomer, scan("P1", 5))).isEqualTo(Rig.acked(1));
+    long log = rig.listed(NEW).log().orElseThrow();
+
+    rig.catalog.loseChangesSince(before);
+    rig.world.run(10_000);
+    rig.catalog.apply(new Change.AddSite(NEW, SmallFleet.nodes(NEW, 0), "hash"));
+    rig.serving().world.run(20_000);
+
+    assertThat(rig.listed(NEW).log()).hasValue(log);
+  }
+
+  @Test
   void itTakesNoFactsUntilTheNewsIsOnTwoDisks() {
     var rig = Rig.manual(0);
     rig.b.crash();

@@ -58,10 +58,10 @@ final class LostPairChanges {
     return sure;
   }
 
-  /** For an owner that leads. Tells the catalog of this pair, if it has lost it. */
+  /** For an owner that leads. Tells the catalog of this pair and its log, if it has lost them. */
   void mendCatalog() {
     long now = self.host.clock().steadyMillis();
-    if (!catalogLacksThePair()) {
+    if (!catalogLacksThePair() && self.site().log().isPresent()) {
       agreedAtMillis = now;
     } else if (!asking && now - agreedAtMillis >= PATIENCE_MILLIS) {
       asking = true;
@@ -75,6 +75,11 @@ final class LostPairChanges {
                   new Change.ChangePair(
                       self.depot, self.site().epoch(), pair.owner(), pair.replica()),
                   _ -> asking = false);
+            } else if (fresh && self.site().log().isEmpty()) {
+              // Otherwise two empty disks would later pass for a new site.
+              self.warn("tells the catalog of the log that it has lost");
+              self.catalog.propose(
+                  new Change.CreateLog(self.depot, self.log.name()), _ -> asking = false);
             } else {
               asking = false;
             }

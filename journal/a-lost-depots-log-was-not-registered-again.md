@@ -1,0 +1,13 @@
+# A depot that the catalog had lost never had its log registered again
+
+**How it showed.** The catalog lost a depot, which was then added again. When both its members later started on empty disks, they began a new log and acknowledged facts on it. A whole backup of the real log was refused for good. That breaks F14.
+
+**Found by** a tester of the fix that lets such a depot wait until it is added again, on real processes.
+
+**The cause.** A pair registers its log only while its own disks say that it is not registered.
+
+**The fix.** An owner that leads tells a fresh catalog that has no log for its site of its own, as it does of a pair that the catalog has lost.
+
+**The test.** `RosterTest.andThenTellsTheCatalogOfItsLogAgain`, which fails without the fix.
+
+**What it cost.** Nothing. It takes about 5 s, and two disks that are lost within those are still taken for a new site.
