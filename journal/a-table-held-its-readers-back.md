@@ -24,3 +24,5 @@ At first those last cases were planned behind a fence that stood to the end, whi
 ## Attempts to break it
 
 While the fence was lifted, we let one node alone pass the time, added a reader, and replaced one. Each time the table was planned again, and was right (`SlowPlanningTest`). By reading, the second fence asks the questions and the depots again, so W5 holds too.
+
+**Tried by a tester.** On real processes under a manual clock, three tables were put for 70 readers while closes came at a steady and then at a growing pace, and a tally node was killed during one. Each took 29 to 60 s, no `progress` paused for 6 s, and every answer came once and saw the table of its time. With 120 readers on a busy machine the longest pause was 11 s.

@@ -60,6 +60,8 @@ If a salvaged catalog has only a plan's digest, the program is compiled to see w
 **Cost.** A program that an earlier build planned with `hop`, or with any `range` that has a step, keeps the longer wait in all its versions, until it is deleted and added again. So does one that is added while an old tally node runs, and that one starts again once.
 A rule whose sliding window ends just before its tick would now be refused, since it would not wait for that tick. Its program is analyzed with the longer waits instead, as before.
 
+**Tried by a tester.** On real processes, some 40 programs with sliding windows were replaced, restored, moved to another priority, given tables and asked as questions between the two stamps, in a new fleet and through a rolling upgrade from 08e68a77. That found the lost counts above. With their fix, the resume and two such upgrades of 49 programs each gave every row once.
+
 ## Attempts to break it
 
 **A rolling upgrade gave false answers.** A tally node of an earlier build waits for nobody if a group is empty, and this build for every depot if that group is a whole table.

@@ -26,3 +26,5 @@ Those are the checks with which a question learns that it is complete. Only then
 The mutant of the first fix now switches this one off too, since either mends that case.
 
 **Cost.** The proof needs a reply from every depot that is not written off, so such nodes become whole only once all are on. It takes a few seconds for each 32 programs.
+
+**Tried by a tester.** On real processes with facts expired, both twins of a shard came back on old disks, after one sender had been away. The counts were right, and every node became whole. No log showed a refusal, so the proof itself was only read, which found nothing.

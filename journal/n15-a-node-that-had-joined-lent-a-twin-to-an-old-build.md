@@ -11,3 +11,5 @@
 **Test.** `OlderBuildsInFleetTest.norFromANodeThatHasNotHeardWhichBuildItRuns` sends the old build's bytes, and has a mutant.
 
 **Cost.** One byte in each such request. Earlier builds of version 3 are lent no twin either.
+
+**Tried by a tester.** On real processes, a twin that still ran 08e68a77 lost its disk just as the other was upgraded. It copied no twin and became whole, and after its own upgrade it alone gave all 31 alerts. A node that joins during the upgrade was not tried.

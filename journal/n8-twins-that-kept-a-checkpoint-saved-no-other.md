@@ -19,3 +19,5 @@
 A restart no longer tries the program again by itself: the twin must go back, which needs the other twin. An offer of a copy has one more flag at its end.
 
 **What remains.** While one twin catches up, only the other has the newest part of the logs. If that one loses its disk then, and a site is destroyed too, that part is lost.
+
+**Tried by a tester.** On real processes, each twin was made to suspend a different program once facts had expired. The twins healed with every answer after kills as one went back, and after the loss of one disk. A site that was destroyed as both crashed, or as one went back, caused no false alert, but the write-off left the chosen twin's program suspended.

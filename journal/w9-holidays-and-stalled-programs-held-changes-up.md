@@ -49,3 +49,5 @@ The bound on a stalled program was held against the answers of a fleet that did 
 **Cost.** A check and its reply each have one more field at the end, which older builds ignore.
 
 **What remains.** A suspended program derives nothing, and neither does one with so many held answers that they are packed or that it must pause. The restarted node may have lost its disk, so nothing but evaluating the program can tell what it had delivered. To guess would let a replacement begin below a delivered answer. `aSuspendedOneWhoseWaitTheRulesDoNotBoundIsReplaced` pins that as a known bug.
+
+**Tried by a tester.** On real processes, a program whose rules give no bound had answers from a depot that had closed for ever, and every tally node was restarted. A replacement got 409 a millisecond below its last answer, and 200 at it. That program was not stalled, so the bound from held answers was only read, which found nothing.
