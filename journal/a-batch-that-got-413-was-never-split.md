@@ -13,3 +13,5 @@
 **Cost.** The batches grow again, so some are sent in vain.
 
 **A related suspicion was dismissed by reading.** A Kafka record that does not fit the topic of `--rejects` is not lost. `Outlet.flush` stops the source with Kafka's reason before the offset is committed, and it goes on once the limit is raised.
+
+**Tried by a tester.** `ingest`, with and without `--keep-late`, and the Java client's `append` and `offer` each sent 25,000 rows whose defaults outgrew a request, with late rows among them, bad ones for `offer`, and one restart of a member. Every row was stored once or named rightly. The test fails without the fix, and the Kafka source itself was not run.

@@ -11,3 +11,5 @@
 **The test.** `RosterTest.andThenTellsTheCatalogOfItsLogAgain`, which fails without the fix.
 
 **What it cost.** Nothing. It takes about 5 s, and two disks that are lost within those are still taken for a new site.
+
+**Tried by a tester.** The script that showed the bug passed in its one run: none of 584 acknowledged facts was lost, the site took nothing on two empty disks, and its backup was accepted. The test fails without the fix. A founding site whose log the catalog has lost was not tried.

@@ -16,3 +16,5 @@ Otherwise it goes on at the other nodes for up to 10 s, and then `export` exits 
 **Cost.** Pages have two more members. After a change of node, a reading makes a call at each node, and waits 10 s for each that hangs. An export from a node that is cut off exits with 5 if no other replies, even when nothing is missing.
 
 **Limits.** Answers that stream ahead of progress are not counted. So if the first node is lost, and all that are left were cut off under 15 s ago at the same progress, the newest of those can be missing with no warning. Nodes of an earlier build send neither member.
+
+**Tried by a tester.** The limit above is real on separate processes: with progress standing still, and the first node killed 9 s after the other was cut off, `export` and Python gave 11,000 of 12,000 answers with no warning. So they did when a third node had them all but was paused, since its timeout is passed over. They gave every answer, or warned, when progress covered the answers, when the node knew that it was cut off, when a third node replied, and when the next node had been paused and was 120,000 answers behind.

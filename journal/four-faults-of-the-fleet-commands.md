@@ -14,3 +14,5 @@
 **Cost.** A restored store is copied once more. A tally node cannot move to its twin's host, even if no other machine is left.
 
 **Limits.** Two voters may still share a host, as `configure` allows. The catalog knows no hosts, so a node that stands in for a silent twin may be on the other twin's host.
+
+**Tried by a tester.** The script that showed the four faults now passes, and the documented uses of `add-*`, `move-node`, `move-shard`, `rebalance` and `remove-node` went through, also with an analyst's, a depot's or an unknown token in the environment. `up --data` was interrupted at seven points, and a whole store was always left. But if it is killed between its two renames, the next `up` refuses until one of two equal stores is moved aside, and a later kill leaves `restore-under-way` in the old place.
