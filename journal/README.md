@@ -217,6 +217,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A resumed history load left a new column out](a-resumed-history-load-left-a-new-column-out.md)
 - [A depot took twice its deadline](a-depot-took-twice-its-deadline.md)
 - [A depot that the catalog had lost never had its log registered again](a-lost-depots-log-was-not-registered-again.md)
+- [A step went on before its verdict was written](a-step-went-on-before-its-verdict-was-written.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M3: suspicions about the language, the engine and long lives](m3-meaning.md)

@@ -6,8 +6,8 @@
 
 **The cause.** Until its first `progress`, a sink took every expiry for one that had happened before it began. Python's `subscribe` did the same. This is a relative of W15.
 
-**The fix.** Only the first event can say that. Each tally node lets answers expire by itself, so a new sink also asks every node how far that had come, and allows for the furthest. At a loss it saves its cursor, so that a restart stops too.
+**The fix.** Only the first event can say that. Each tally node lets answers expire by itself, so a new sink also asks every node how far that had come, and allows for the furthest. A second tester showed that a sink which was killed before its first `progress` still took itself for new. So the cursor's file is now written from the first event on, with a second line that says what was gone at first, until `progress` has passed that.
 
-**The test.** Two cases of `SinksTest`, with a third for what is no loss, and `PartialResultsIT.soIsOneThatHasHadAnswersButNoProgress`.
+**The test.** Three cases of `SinksTest`, with a fourth for what is no loss, and `PartialResultsIT.soIsOneThatHasHadAnswersButNoProgress`.
 
-**What it cost.** A new sink reads one page at each tally node. If it reads the oldest answers more slowly than they expire, it now stops.
+**What it cost.** A new sink reads one page at each tally node. If it reads the oldest answers more slowly than they expire, it now stops. An earlier build cannot read the file's second line.

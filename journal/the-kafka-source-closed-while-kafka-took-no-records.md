@@ -7,7 +7,9 @@
 **The cause.** The source took a reply from each leader for proof that Kafka was there. A leader also replies while it can commit nothing. This is a relative of W8.
 
 **The fix.** `TopicSettings.requireWritable` counts it as trouble if a partition has too few replicas in sync. So it does if one that counts as in sync is silent, since that stalls writes until Kafka drops it.
+A second tester showed the same with a follower that replied, but was cut off from its leader. So it is also trouble if a follower lacks what a producer had in the leader's log a second before. Kafka tells that only of idempotent producers.
+That tester also showed that the call to a follower had gone to the leader, since Kafka's client prefers a leader that it has cached. Those calls now have a client of their own.
 
 **The test.** `KafkaReplicasIT`.
 
-**What it cost.** The source needs the right `DescribeConfigs` on its topics, and stops without it. It makes two more calls a second, and one to each follower. A follower that takes over 2 s to reply puts closes off by the grace. It takes about 3 s to notice a silent follower, so a shorter `--allowance` is not protected.
+**What it cost.** The source needs the right `DescribeConfigs` on its topics, and stops without it. It makes two more calls a second, and up to two to each broker. A follower that takes over 2 s to reply puts closes off by the grace. It takes about 3 s to notice a silent follower, so a shorter `--allowance` is not protected.

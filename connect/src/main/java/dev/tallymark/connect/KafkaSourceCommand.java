@@ -134,6 +134,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
             kafka.consumer(reader),
             new TopicIds(kafka, admin, reader),
             new DepotWitness(client, reader),
+            new TopicSettings(kafka.admin(), List.copyOf(streams.keySet())),
             List.copyOf(streams.keySet()));
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();

@@ -66,13 +66,14 @@ final class Partitions {
       KafkaConsumer<byte[], byte[]> consumer,
       TopicIds earlier,
       DepotWitness witness,
+      TopicSettings settings,
       List<String> topics) {
     this.witness = witness;
     this.earlier = earlier;
     this.admin = admin;
     this.consumer = consumer;
     this.topics = topics;
-    settings = new TopicSettings(admin, topics);
+    this.settings = settings;
   }
 
   /**
@@ -162,7 +163,9 @@ final class Partitions {
     }
   }
 
-  /** Returns if every partition's leader replies, and can take records. From any thread. */
+  /**
+   * Returns if every partition's leader replies, and can take records. From a thread of its own.
+   */
   void probe() throws InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
     known.forEach(partition -> asked.put(partition, OffsetSpec.latest()));

@@ -21,6 +21,9 @@ final class Relay {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
   private static final long SAVE_MILLIS = 250;
 
+  /** Begins a line of the cursor's file, until progress has passed the time that follows it. */
+  private static final String GONE_AT_FIRST = "expired-at-first ";
+
   /** About 100 MiB. Past this, a node that is far behind the other would bring repeats. */
   private static final int REMEMBERED = 1_000_000;
 
@@ -47,30 +50,35 @@ final class Relay {
   /** Whether it has had any event, in this run or an earlier one. */
   private volatile boolean underWay;
 
-  private volatile boolean hasLostAnswers;
-
   /** Returns only if the program can have no more answers. */
   void run(Sink sink) throws IOException, InterruptedException {
-    Optional<String> saved =
-        Files.exists(file)
-            ? Optional.of(Files.readString(file).strip()).filter(text -> !text.isEmpty())
-            : Optional.empty();
-    underWay = saved.isPresent();
+    String saved = Files.exists(file) ? Files.readString(file).strip() : "";
+    Optional<String> first = read(saved);
+    underWay = !saved.isEmpty();
     var earlier = new EarlierExpiry(underWay ? List.of() : fleet.talliesInTurn(), program);
-    var options = new Subscription.Options(2, saved, REMEMBERED);
+    var options = new Subscription.Options(2, first, REMEMBERED);
     try (Subscription answers =
         fleet.tallies().subscribe(program, options, event -> take(event, sink, earlier))) {
       for (boolean over = false; !over; ) {
         Thread.sleep(SAVE_MILLIS);
         Optional<IOException> failure = answers.failure();
-        over = answers.through() == Long.MAX_VALUE;
-        // A restart must not take what was gone at first for a loss, nor a loss for that.
-        boolean worthSaving = answers.through() >= goneAtFirst || hasLostAnswers;
+        long through = answers.through();
+        over = through == Long.MAX_VALUE;
         Optional<String> cursor = answers.cursor();
-        sink.flush();
-        if (worthSaving && !cursor.equals(saved)) {
-          save(cursor.orElseThrow());
-          saved = cursor;
+        if (underWay) {
+          // A restart must not take what was gone at first for a loss, nor a loss for that.
+          long gone = Math.max(earlier.through(), goneAtFirst);
+          if (saved.isEmpty()) {
+            saved = GONE_AT_FIRST + gone;
+            save(saved);
+          }
+          sink.flush();
+          String note = through < gone || cursor.isEmpty() ? "\n" + GONE_AT_FIRST + gone : "";
+          String place = (cursor.orElse("") + note).strip();
+          if (!place.equals(saved)) {
+            save(place);
+            saved = place;
+          }
         }
         if (failure.orElse(null) instanceof Refused refused
             && (refused.status() == 400 || refused.status() == 410)) {
@@ -86,13 +94,26 @@ final class Relay {
     LOG.info("every depot has closed for ever, and all answers of {} are delivered", program);
   }
 
+  /** Returns the cursor, which a sink whose first answer was never taken does not have. */
+  private Optional<String> read(String saved) {
+    Optional<String> cursor = Optional.empty();
+    for (String line : saved.lines().toList()) {
+      if (line.startsWith(GONE_AT_FIRST)) {
+        goneAtFirst = Long.parseLong(line.substring(GONE_AT_FIRST.length()));
+      } else {
+        cursor = Optional.of(line);
+      }
+    }
+    return cursor;
+  }
+
   private void take(Event event, Sink sink, EarlierExpiry earlier) {
     try {
       if (event instanceof Event.Answer answer) {
+        underWay = true;
         sink.send(program, answer);
       } else if (event instanceof Event.Expired(long through)) {
         if (underWay && through > Math.max(goneAtFirst, earlier.through())) {
-          hasLostAnswers = true;
           throw new Stop(
               "The answers of %s up to %s have expired, and this sink may not have had them all. To go on without them, delete %s."
                   .formatted(program, Instant.ofEpochMilli(through), file));

@@ -9,6 +9,7 @@ import dev.tallymark.client.Event;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import dev.tallymark.connect.FakeNodes.Reply;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,22 @@ class SinksTest {
     URI node = nodes.start(_ -> Reply.stream(events + AFTER_A_LOSS));
 
     assertThatThrownBy(() -> relay(cursor, node)).rootCause().hasMessageContaining("have expired");
-    assertThat(cursor).hasContent("1");
+    assertThatThrownBy(() -> relay(cursor)).rootCause().hasMessageContaining("have expired");
+  }
+
+  @Test
+  void norOneThatHappensWhileASinkWithNoProgressIsDown() throws Exception {
+    Path cursor = temp.resolve("cursor");
+    String events = event("expired", "0", "{'through': 1}") + event("answer", "1", answer("O"));
+    // The node sends nonsense after that, which ends the sink.
+    URI node = nodes.start(_ -> Reply.stream(events + event("answer", "2", "{}")));
+    assertThatThrownBy(() -> relay(cursor, node)).isInstanceOf(IOException.class);
+    assertThat(sent).hasSize(1);
+    Path copy = Files.exists(cursor) ? Files.copy(cursor, temp.resolve("copy")) : cursor;
+
+    assertThatThrownBy(() -> relay(cursor)).rootCause().hasMessageContaining("have expired");
+    String rest = event("progress", "4", "{'through': " + Long.MAX_VALUE + "}");
+    relay(copy, nodes.start(_ -> Reply.stream(events + rest)));
   }
 
   @Test

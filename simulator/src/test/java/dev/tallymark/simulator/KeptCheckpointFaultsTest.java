@@ -153,6 +153,12 @@ class KeptCheckpointFaultsTest {
   /** A twin that has gone back hears no more from the site. */
   @Test
   void aSiteIsDestroyedJustAsOneGoesBack() {
+    aSiteIsDestroyedAfterOneGoesBack(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aSiteIsDestroyedAfterOneGoesBack(int millisLater) {
     destroyTheSiteAsOneGoesBack();
   }
 
@@ -192,7 +198,7 @@ class KeptCheckpointFaultsTest {
     blamedAtT1.clear();
     fleet.world.runUntil(() -> !erased.isEmpty(), 400_000);
     assertThat(erased).isNotEmpty();
-    fleet.world.run(2_000);
+    fleet.world.run(millisLater);
     site("d001").forEach(node -> fleet.member(node).crash());
 
     assertNoFalseAlertAfterTheWriteOff();

@@ -71,15 +71,15 @@ final class Broker implements AutoCloseable {
         .isZero();
   }
 
-  /** Starts broker 1 of this cluster, which the caller must end. */
-  Process startSecond() throws Exception {
+  /** Starts broker 1 of this cluster, with more settings. The caller must end it. */
+  Process startSecond(String more) throws Exception {
     String own =
         Files.readString(settings())
             .replace("node.id=0", "node.id=1")
             .replace("broker,controller", "broker")
             .replaceFirst("listeners=.*", "listeners=PLAINTEXT://" + freeAddress())
             .replaceFirst("log.dirs=.*", "$0-second");
-    Path settings = Files.writeString(directory.resolve("second.properties"), own);
+    Path settings = Files.writeString(directory.resolve("second.properties"), own + more);
     format(settings);
     return java("kafka.Kafka", settings.toString());
   }

@@ -2,6 +2,7 @@ package dev.tallymark.cli.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.cli.cluster.Cluster;
 import dev.tallymark.cli.cluster.Shell;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,10 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One of two brokers is killed, so Kafka still serves reads, but takes no record. */
+/**
+ * One of two brokers copies only every 20 s, and is then killed. Either way Kafka still serves
+ * reads, but takes no record.
+ */
 class KafkaReplicasIT {
   @Test
   void theSourceDoesNotCloseOverTheProducersBacklog(@TempDir Path temp) throws Exception {
@@ -22,7 +26,9 @@ class KafkaReplicasIT {
       // The offsets and the ids of topics must be at the broker that stays.
       site.topic("tallymark-sources", 1);
       assertThat(site.broker.committed("any")).isZero();
-      Process second = site.broker.startSecond();
+      Process second =
+          site.broker.startSecond(
+              "replica.fetch.min.bytes=1000000\nreplica.fetch.wait.max.ms=20000\n");
       try {
         Shell.eventually(
             "both brokers", () -> site.broker.admin.describeCluster().nodes().get().size() == 2);
@@ -34,6 +40,15 @@ class KafkaReplicasIT {
             site.start(
                 "kafka-source --depot d000 --topic safe=scan --closes clock --allowance 8s --grace 5s");
         Site.eventually(source, "a close", () -> site.closed("d000") > 0);
+
+        // The second is sent just after the follower has copied the first.
+        for (String parcel : List.of("first", "second")) {
+          String fact = Cluster.scan(parcel, "d000", System.currentTimeMillis());
+          site.producer.send(Site.record("safe", 0, fact)).get();
+        }
+        long takenAt = System.currentTimeMillis();
+        Site.eventually(source, "a later close", () -> site.closed("d000") > takenAt);
+        assertThat(site.parcels("d000", "scan")).containsExactlyInAnyOrder("first", "second");
 
         second.destroyForcibly().onExit().join();
         long killedAt = System.currentTimeMillis();

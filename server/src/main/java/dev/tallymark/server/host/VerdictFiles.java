@@ -58,8 +58,8 @@ final class VerdictFiles {
     return reasons.isEmpty() ? Optional.empty() : Optional.ofNullable(reasons.get(subject));
   }
 
-  /** The first reason stays. */
-  void put(long subject, String reason) {
+  /** The first reason stays. A second caller waits until that is on the disk. */
+  synchronized void put(long subject, String reason) {
     if (reasons.putIfAbsent(subject, reason) == null) {
       write(Long.toHexString(subject), reason);
       LOG.error("{} must not run on this node: {}", Long.toHexString(subject), reason);
