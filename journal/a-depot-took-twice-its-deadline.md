@@ -11,3 +11,5 @@
 **The test.** `ApiTest.theWaitForTheCatalogCountsAgainstADepotsDeadline`.
 
 **What it cost.** A large call that had to wait for the catalog may get a 503 where it would have succeeded a little later. The node knows the token by then, so the next try has its full time.
+
+**Tried by a tester.** The first case and its control now pass, with three depots each. A try at two waits for the catalog in one call, on a slow line, showed nothing, since the first wait gave up after 2 s.

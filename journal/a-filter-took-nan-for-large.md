@@ -11,3 +11,5 @@
 **The test.** `AnswerFilterTest.notANumberIsOnlyUnequalToANumber`.
 
 **What it cost.** Nothing.
+
+**Tried by a tester.** The first case holds. Six operators with three constants each gave the same rows as rules do, over NaN, both infinities, zero and ±1. Nothing was found.

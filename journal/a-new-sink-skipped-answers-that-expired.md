@@ -11,3 +11,5 @@
 **The test.** Three cases of `SinksTest`, and `PartialResultsIT.soIsOneThatHasHadAnswersButNoProgress`.
 
 **What it cost.** A new sink reads one page at each tally node. If it reads the oldest answers more slowly than they expire, it now stops.
+
+**Tried by a tester.** The first case and its control now stop the sink, and none of ten new sinks and ten Python subscribers stopped needlessly while answers kept expiring at three nodes. But where older answers had expired, a new sink saves no cursor before its first `progress`. Killed then, and started again after its backlog had expired, it went on with 101 of 301 answers, in both runs.

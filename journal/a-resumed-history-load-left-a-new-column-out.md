@@ -11,3 +11,5 @@
 **The test.** `SortedHistoryTest.andWhenAColumnThatWasLeftOutHasBeenAddedThoughTheDepotHasNotHeardSo`.
 
 **What it cost.** Resuming such a load needs the catalog, as beginning it does. A sort that an earlier build began is done again.
+
+**Tried by a tester.** The first case and its control store the file's value. A sort that 08e68a77 had begun was finished by this build, with its row stored once. Nothing was found.

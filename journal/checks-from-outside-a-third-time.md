@@ -54,7 +54,7 @@ Every promise was exercised in some run. `large` was not run. [What the check le
 
 ## Faults of the checks
 
-Nobody else has read these changes yet.
+Someone who did not write them has read the first three of these changes. [The verdict](#the-second-reading) follows.
 
 | the check | now |
 | --- | --- |
@@ -62,3 +62,16 @@ Nobody else has read these changes yet.
 | The last question read facts that had expired, since its `start` was counted from too early a moment. Its 422 was right | It is counted from the last close |
 | The judge called a need too large that came from a hand-over, since the new rules derive the row again 1.5 s later with no need. Yet it demanded the row by the hand-over's time | It takes a hand-over's need too, but only if that comes before every derivation of the version's own |
 | The forgery of an empty `held` was missed, since the silence ended in the millisecond of the last look | That millisecond counts as silent |
+
+## The second reading
+
+**The bound on 409s** was right in its reason, and too loose: once any depot had left, every program's 409 could name any time 10 s ahead.
+Now a replacement or a restore may name only the time of a row of its own program that waits for nobody but departed depots. A table, and a program that was deleted, keep the wide bound.
+`roster-expiry` with seed 903 has no finding. It had a true 409 that lay 8 s ahead, and the bound explains all 191 needs that came ahead of their time. Of its two 409s after the departure, forged to lie 9 s ahead, one is now caught. The old bound allowed both.
+
+**The last question** was right for fleets with a retention, and needlessly weak for the others. In `unusual` with seed 906 it read only the last 2.5 s of facts, so a slower ending would have left it no answer to judge.
+Without a retention it again begins at least 10 s before the last fault ends. `calm` for 40 s with seed 908 has no finding, and its last questions have 392 answers.
+
+**A hand-over's need** is right, and stays. Both versions derive such a row, it is owed by the hand-over's time, and the need must still equal that of one derivation.
+In `unusual` with seed 906 it widens what is accepted for 2 of 17,384 answers. Four forgeries of the one that relies on it, with a later or an earlier time and a depot more or fewer, were each caught.
+As before the change, a hand-over's need is also accepted from a version with `handover=false`. Questions still take it only if they have no derivation of their own, which errs on the strict side.

@@ -11,3 +11,5 @@
 **The test.** `KafkaLossIT.norAreThoseThatCompactionHasDeleted`.
 
 **What it cost.** A transaction's marker leaves the same gap, so a compacted topic that is written with transactions is refused. A gap is not noticed once the topic's policy has been changed to `delete`, which is how the operator accepts it.
+
+**Tried by a tester.** The first case now stops, and its control reads every record. A topic with `compact,delete` and no gap was read through an upgrade, restarts and a new partition. Nothing was found.

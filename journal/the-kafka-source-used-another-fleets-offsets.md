@@ -11,3 +11,5 @@
 **The test.** `KafkaLossIT.aSourceDoesNotGoOnFromTheOffsetsOfAnotherFleet`.
 
 **What it cost.** A commit's metadata is now a mark and a signature. An earlier build finds no mark in that, and waits for the next one.
+
+**Tried by a tester.** The first case now stops, and its control goes on. So did a source that was upgraded from 08e68a77 beside its older self, two that started at once, one that met a new partition, one that was restarted with its depot, and one that was rolled back. Nothing was found.

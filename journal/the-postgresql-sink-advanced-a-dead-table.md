@@ -11,3 +11,5 @@
 **The test.** The end of `AnalystToolsIT.postgresHasEachAnswerOnceWhateverCrashes`.
 
 **What it cost.** Nothing.
+
+**Tried by a tester.** The first case leaves the old table's `complete_through` alone, and its control still stops the sink. No other case was run.

@@ -32,12 +32,24 @@ class ReplyJudge(Judge):
                 if not self.expect(earliest is not None and earliest > time_or(call["start"], -inf), "V2 V4", "a change got 409 with no later time that would do", *where):
                     continue
                 furthest = max([time for moment, time in sent if moment <= call["t"]] + [call["t"]] * self.history.wall, default=0)
-                # A row that waits only for a depot that has left comes at once, with a need that lies a whole wait ahead.
-                furthest += LONGEST_WAIT_MS * any(close["through"] == model.FOR_EVER and close["sent"] <= call["t"] for close in self.of["close"])
+                if earliest > furthest + 1000:
+                    furthest = max(furthest, self.furthest_need_of_the_departed(call, furthest + LONGEST_WAIT_MS))
                 if not self.of["produced"] and not self.of["ingested"]:  # those facts and closes are noted only afterwards
                     self.expect(earliest <= furthest + 1000, "V2", "a change got 409 for a time that nothing has reached", *where, furthest)
                 if call["start"] is None:
                     self.expect(earliest > (call["sent"] if self.history.wall else 0) + FAR_AHEAD_MS, "V2", "a change with no time got 409", *where)
+
+    def furthest_need_of_the_departed(self, call, limit):
+        """A row that waits only for depots that have left comes at once, with a need that lies up to a whole wait ahead."""
+        departed = {close["depot"] for close in self.of["close"] if close["through"] == model.FOR_EVER and close["sent"] <= call["t"]}
+        if not departed:
+            return -inf
+        program = self.history.programs.get(call.get("program"))
+        if not program or not program.timeline or program.deleted_at < inf:
+            return limit  # a table heeds questions too, and a deleted program's last versions may not have been listed
+        timeline = program.timeline
+        return max((found.stamp for piece in timeline.pieces for row in timeline.rows(piece).values() for found in row
+                    if found.needs and found.stamp <= limit and all(depot in departed for depot, _ in self.closes_in(found.needs))), default=-inf)
 
     def refused_questions(self):
         errors = [(ask, ask["lines"][-1]["error"]) for ask in self.of["ask"] if "error" in ask["lines"][-1]]
