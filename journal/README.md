@@ -184,12 +184,25 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [`export` ended at a node that was behind](export-ended-at-a-node-that-was-behind.md): a node's last page passed for the end of the answers.
+- [Four fleet commands reported what they had not done](four-faults-of-the-fleet-commands.md): a restore went to the wrong disk, among others.
+- [`ingest` stores a row again once a column is added (open)](ingest-stores-a-row-again-after-a-new-column.md)
+- [A batch that got 413 was never split](a-batch-that-got-413-was-never-split.md)
 - [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
+- [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
+- [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
+- [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
+- [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
+- [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
+- [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
+- [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
+- [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)
+- [A filter took NaN for the largest number](a-filter-took-nan-for-large.md)
 - [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
 - [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
 - [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
@@ -202,6 +215,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
 - [An old disk erased the facts of a site that had been restored](an-old-disk-erased-a-restored-sites-facts.md)
 - [A resumed history load left a new column out](a-resumed-history-load-left-a-new-column-out.md)
+- [A depot took twice its deadline](a-depot-took-twice-its-deadline.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M3: suspicions about the language, the engine and long lives](m3-meaning.md)

@@ -1,5 +1,7 @@
 # B7: waits that a rule does not need
 
+**Found by** the project's own records at 08e68a77, for `d != "d001"`, and by the promise check, for `hop`. Who first met the other two is not on record.
+
 They delayed answers and never changed them. Three are fixed, and one cannot be fixed by closes alone. `NeedlessWaitsTest` has all four.
 
 ## A table that does not list every depot
@@ -49,6 +51,9 @@ We did not build it, and the test stays marked `@KnownBug`. A table of the other
 A plan that goes by last values has the field `lastValues`, and so has every later plan of its program. `ProgramRangeEnds` reads the field before a resume, a replacement, a new table or a `why`.
 In doubt it chooses the later stamps, so a run that lost the field would wait longer and lose no row. An old tally node cannot read the field, and plans that program again in its own way.
 If a salvaged catalog has only a plan's digest, the program is compiled to see whether that digest has the field. The promise check found that case in our first draft.
+
+**The fix at first lost counts.** A tester upgraded real processes from 08e68a77, and then resumed such a program or changed its priority. Those two calls plan the next run on the threads that examine new programs, and did not read the field. So each lost the counts of one window.
+`Examiner.following` now reads it there (`ApiTest` and `ReplannedHandoverTest`). We then went through every other call of the compiler: the rest plan a new program, a trial or a question, or only judge a text whose runs `RunPlanner` plans.
 
 **Tests.** `NeedlessWaitsTest`, `SlidingWindowStampsTest`, `ComputedWaitsTest`, `EarlierBuildsTest` and two mutants. The promise check's model had been given the late stamp, so that it reported only the wait. It now has the end of the window, which demands each row sooner.
 
