@@ -14,3 +14,5 @@ We did not let the check pass over such entries. A twin cannot tell what kind of
 **Cost.** Facts outlast their retention while their depot rests, as they do when it is switched off.
 
 **What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so. `RestoredSiteTest` pins the second as a known bug.
+
+**Tried by a tester.** On real processes with a retention, a resting site was backed up, a stream and a program on it were added, and its members and a tally node restarted. Answers went on, the backup restored the site, and it then took facts of the new stream and expired its old ones. Setting the depot's allowance while it rested still made the backup an old copy.

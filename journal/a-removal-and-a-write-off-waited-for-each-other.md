@@ -12,3 +12,5 @@
 **Test.** `LostLeavingTwinTest`, with a mutant. The command and the call were tried by hand on real processes.
 
 **Cost.** There is one more kind of change, which is not made while a voter runs an older build. A dead node can now be removed before its shard has two good twins again, as it always could once a stand-in had taken its place.
+
+**Tried by a tester.** On real processes, a leaving node and a site were destroyed together: the removal and the write-off went through, and every alert was right at each node. The two still waited for each other when the lost node was being given the shard, in a fleet with no other node to stand in. Moving the shard back by hand ended that.

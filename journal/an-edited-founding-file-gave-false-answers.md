@@ -26,3 +26,5 @@ A file that is missing from one host's copy of `config/` counts as an empty tabl
 **Tests.** `CommandsIT` and `FoundingDigestsTest`.
 
 **Cost.** The first `up` of this build adds a field to an earlier fleet's `config/fleet.json`, which earlier builds ignore.
+
+**Tried by a tester.** A fleet of the earlier build got its digests in `config/fleet.json` at the first `up`, and its remaining nodes went on serving through a rolling upgrade. With the digests' own file deleted and a founding table edited, the tally nodes refused to start, and they started once the table was put back.

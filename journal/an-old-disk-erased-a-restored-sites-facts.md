@@ -24,3 +24,5 @@ The whole owner then cut its log back at its next start, and 100 of 101 facts we
 Suppose that both machines were rolled back whole, past an entry that no twin had seen, and that the site went on. If one machine is then put back whole to a snapshot with that entry, it bears no mark and can have the later term.
 That looks just like the usual case, in which the stronger copy is live and the weaker is an old disk with an entry that was never committed. The usual case must heal without the tally nodes, and must keep facts that they have not seen yet, so the twins cannot decide it.
 Terms from the time of day would tell the two apart, but then an old copy that had run while cut off would always replace a newer disk that is brought back. `norDoesASnapshotOfAWholeMachineWithSuchAnEntry` shows it.
+
+**Tried by a tester.** On real processes the third part held where the twins had seen the later facts, but a backup in the owner erased 100 that had been acknowledged while the tally node was down. Since the copy with no mark is preferred, those runs lose nothing, with or without a restart of the replica, and nor does one after a restore of the whole fleet.

@@ -68,3 +68,5 @@ Once the catalog's backup is restored, the site is mended as usual.
 **Cost.** A beat has one more flag, which earlier builds ignore. A new site whose spare is down serves 2 s later. A site that never had a log, and has a damaged store that cannot show that, waits until the operator moves the store away.
 
 **What it does not cover.** If both members' disks are empty, the catalog is lost, and every spare is down or empty too, nothing that runs at the site has any trace of the log. It is then like a new site, which must start. A spare that returns keeps its copy, and says that it holds another log.
+
+**Tried by a tester.** After a rolling upgrade of real processes under load, every tally node and both members of a site lost their disks, while a spare kept its own. The site began no log, and said that every copy is lost.

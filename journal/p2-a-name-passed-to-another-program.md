@@ -65,6 +65,8 @@ A depot's node reads the catalog once after its machine starts. A tally node's s
 
 **What it does not cover.** The old machine of a node that was [moved](d10-a-moved-nodes-old-machine-returned.md), if it runs on against the runbook and reaches nobody who knows of the move.
 
+**Tried by a tester.** On real processes a voter that had only restarted served with no quorum, as did one after a rolling upgrade, and one whose data directory was written back in place answered 503 at two starts in a row. When its witness was written back in place too, with no restart of the kernel, it served the earlier program.
+
 ## Why P5 cannot be kept whole
 
 P5 says that running programs go on without a quorum. A new subscriber at a node that is cut off is refused all the same. Take two fleets in which that node hears nothing from the same moment on.

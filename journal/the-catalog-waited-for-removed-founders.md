@@ -12,3 +12,5 @@ An empty or old copy may list no node that still runs. So after 5 s without enou
 **Test.** `ReplacedFoundersTest`.
 
 **Cost.** With no backup, such a fleet starts up to 15 s later, since its nodes name their version only every 10 s. Voters in that state believe the copy of any node that has the fleet's secret, as they believed any founder's.
+
+**Tried by a tester.** On real processes under TLS, both founders of the only site were replaced and removed, and all three tally nodes then lost their disks. With no backup, and with one from before the replacement, the catalog took changes again and the answers were right.
