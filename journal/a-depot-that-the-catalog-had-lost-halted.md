@@ -13,4 +13,4 @@ The merge of a backup names each depot, node, removal and write-off that the cat
 
 **Cost.** The merge does not make those changes again. The operator does, as for a table.
 
-**Tried by a tester.** On real processes the lost depot's nodes stayed up, the merge named it, and after `add-depot` no fact was missing and no alert false, also with another sponsor. It serves on until a newer catalog reaches it. Its log was not registered again, so when both of its disks were later emptied it began a new one, took a few facts, and then refused its own backup.
+**Tried by a tester.** On real processes the lost depot's nodes stayed up, the merge named it, and after `add-depot` no fact was missing and no alert false, also with another sponsor. It serves on until a newer catalog reaches it. At first its log was not registered again, so on two empty disks it began a new one and then refused its own backup; since that was mended, it refuses to serve from them and the backup restores it.
