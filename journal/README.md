@@ -184,9 +184,16 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [`export` ended at a node that was behind](export-ended-at-a-node-that-was-behind.md): a node's last page passed for the end of the answers.
+- [Four fleet commands reported what they had not done](four-faults-of-the-fleet-commands.md): a restore went to the wrong disk, among others.
+- [`ingest` stores a row again once a column is added (open)](ingest-stores-a-row-again-after-a-new-column.md)
+- [A batch that got 413 was never split](a-batch-that-got-413-was-never-split.md)
 - [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
+- [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
+- [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
+- [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
@@ -209,6 +216,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [An old disk erased the facts of a site that had been restored](an-old-disk-erased-a-restored-sites-facts.md)
 - [A resumed history load left a new column out](a-resumed-history-load-left-a-new-column-out.md)
 - [A depot took twice its deadline](a-depot-took-twice-its-deadline.md)
+- [A depot that the catalog had lost never had its log registered again](a-lost-depots-log-was-not-registered-again.md)
 - [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
 - [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
