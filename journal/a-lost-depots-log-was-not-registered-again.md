@@ -11,3 +11,8 @@
 **The test.** `RosterTest.andThenTellsTheCatalogOfItsLogAgain`, which fails without the fix.
 
 **What it cost.** Nothing. It takes about 5 s, and two disks that are lost within those are still taken for a new site.
+
+## A relative
+
+The same tester saw a question wait for such a depot's next close. The depot is admitted again with a later time, but it was serving already, and only a starting owner closed through that time. So it went on taking facts that final answers had ruled out.
+`Owner.closeAsAdmitted` now does so whenever the catalog changes. `RosterTest.andTakesNoMoreFactsUpToTheTimeAtWhichItJoinsAgain` fails without it. The facts that it took before it heard so are kept, but the answers of the time in between were given without them.

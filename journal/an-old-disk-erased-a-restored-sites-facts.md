@@ -26,3 +26,5 @@ That looks just like the usual case, in which the stronger copy is live and the 
 Terms from the time of day would tell the two apart, but then an old copy that had run while cut off would always replace a newer disk that is brought back. `norDoesASnapshotOfAWholeMachineWithSuchAnEntry` shows it.
 
 **Tried by a tester.** On real processes the third part held where the twins had seen the later facts, but a backup in the owner erased 100 that had been acknowledged while the tally node was down. Since the copy with no mark is preferred, those runs lose nothing, with or without a restart of the replica, and nor does one after a restore of the whole fleet.
+
+The third part has a price, which a tester found by reading. If both disks are changed at once, one for a fresh backup and one for an unmarked old snapshot that ends differently, and no twin has seen anything that tells them apart, the snapshot wins. The backup's files are not touched, so its facts can be salvaged.

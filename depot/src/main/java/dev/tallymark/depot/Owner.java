@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
@@ -134,6 +136,7 @@ final class Owner {
 
   void catalogChanged() {
     recordSchemaUnlessResting();
+    closeAsAdmitted();
     endStreamsAsAdmitted();
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
@@ -152,6 +155,15 @@ final class Owner {
   private void reportEnds() {
     aheadCloses.recordDeparture();
     closesReporter.reportEnds();
+  }
+
+  /** A depot that the catalog had lost already serves when it is admitted again, and later. */
+  private void closeAsAdmitted() {
+    long joinedAt =
+        requireNonNull(catalog.current().sites().get(depot)).joinedAt().orElse(Time.NEVER);
+    if (log.marks().stream().anyMatch(mark -> mark.through() < joinedAt)) {
+      closeAll(joinedAt);
+    }
   }
 
   /** Answers that knew nothing of a newcomer may have relied on these closes for ever (I7). */

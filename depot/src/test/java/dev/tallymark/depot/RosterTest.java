@@ -69,6 +69,26 @@ class RosterTest {
   }
 
   @Test
+  void andTakesNoMoreFactsUpToTheTimeAtWhichItJoinsAgain() {
+    var rig = Rig.manual(0);
+    var before = rig.catalog.fleet();
+    Machine<DepotNode> newcomer = add(rig);
+    assertThat(rig.serving().append(newcomer, scan("P1", 5))).isEqualTo(Rig.acked(1));
+    rig.catalog.loseChangesSince(before);
+    rig.world.run(10_000);
+    rig.catalog.apply(new Change.AddSite(NEW, SmallFleet.nodes(NEW, 0), "hash"));
+    List<Machine<DepotNode>> sponsor = List.of(rig.a, rig.b);
+    sponsor.forEach(Machine::crash);
+    rig.world.run(10_000);
+
+    rig.catalog.apply(new Change.Admit(NEW, 100));
+    rig.world.run(10_000);
+
+    assertThat(rig.append(newcomer, scan("P2", 100))).isEqualTo(new Depot.Late(List.of(0)));
+    assertThat(rig.append(newcomer, scan("P2", 101))).isEqualTo(Rig.acked(1));
+  }
+
+  @Test
   void itTakesNoFactsUntilTheNewsIsOnTwoDisks() {
     var rig = Rig.manual(0);
     rig.b.crash();

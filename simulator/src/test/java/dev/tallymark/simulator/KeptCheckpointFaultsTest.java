@@ -153,13 +153,13 @@ class KeptCheckpointFaultsTest {
   /** A twin that has gone back hears no more from the site. */
   @Test
   void aSiteIsDestroyedJustAsOneGoesBack() {
-    aSiteIsDestroyedAfterOneGoesBack(2_000);
+    destroyTheSiteAsOneGoesBack(2_000);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void aSiteIsDestroyedAfterOneGoesBack(int millisLater) {
-    destroyTheSiteAsOneGoesBack();
+  void orEvenSooner(int millisLater) {
+    destroyTheSiteAsOneGoesBack(millisLater);
   }
 
   /** That twin then has more entries than the other, if they are added up over its programs. */
@@ -171,10 +171,10 @@ class KeptCheckpointFaultsTest {
     TWINS.forEach(this::restart);
     scanForHours(3);
 
-    destroyTheSiteAsOneGoesBack();
+    destroyTheSiteAsOneGoesBack(2_000);
   }
 
-  private void destroyTheSiteAsOneGoesBack() {
+  private void destroyTheSiteAsOneGoesBack(int millisLater) {
     fleet.world.run(60_000);
     Set<String> erased = new HashSet<>();
     for (String node : TWINS) {
