@@ -24,8 +24,15 @@ class OldReceiversTest {
   @Test
   void theTwinThatRefusesThemCopiesTheOther() {
     // Which shard counts depends on a hash, so each takes both parts.
-    putBackWhileAway("t0", "t1", "t3");
-    putBackWhileAway("t2", "t3", "t1");
+    putBackWhileAway("t0", "t1", "t3", 120_000);
+    putBackWhileAway("t2", "t3", "t1", 120_000);
+  }
+
+  /** After 75 seconds the receivers would pass over the trimmed part, with no copy. */
+  @Test
+  void itDoesSoBeforeTheReceiversMendThemselves() {
+    putBackWhileAway("t0", "t1", "t3", 74_000);
+    putBackWhileAway("t2", "t3", "t1", 74_000);
   }
 
   @Test
@@ -162,7 +169,7 @@ class OldReceiversTest {
         .allMatch(node -> fleet.tally(node).node().isWhole());
   }
 
-  private static void putBackWhileAway(String first, String second, String away) {
+  private static void putBackWhileAway(String first, String second, String away, long millis) {
     var fleet = new ScriptedFleet(2, 4, 2);
     Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(240 * HOUR), OptionalLong.empty()));
@@ -180,7 +187,7 @@ class OldReceiversTest {
     putBack(fleet, first, oldFirst);
     putBack(fleet, second, oldSecond);
     fleet.tally(away).start();
-    fleet.world.run(120_000);
+    fleet.world.run(millis);
 
     assertThat(fleet.catalog.fleet().tallies())
         .as("the nodes that are whole")

@@ -66,6 +66,15 @@ class OutdatedPlansTest {
     assertThat(ann.now("roams")).isEqualTo(program);
   }
 
+  /** The simulator's seed 5119. Only a node that planned the run again could see the difference. */
+  @Test
+  void aPlanOfThisBuildIsNotMadeAgainToBeCompared() {
+    Deployment program = deploy(withoutGuards());
+    restartTallies();
+
+    assertThat(ann.now("roams")).isEqualTo(program);
+  }
+
   @Test
   void aRunIsNotStoppedForAPlanThatNeedsADepotWhichHasLeftAndIsOff() {
     Deployment program = deployWithoutGuards();
@@ -116,10 +125,16 @@ class OutdatedPlansTest {
   }
 
   private Deployment deployWithoutGuards() {
-    CompiledProgram plain =
-        CompiledProgram.compile(
-                ScriptedFleet.SCHEMA, 1, new Source("roams", ROAMS), StartPoint.BEGINNING)
-            .orElseThrow();
+    return deploy(withoutGuards().asOfAnEarlierBuild(ScriptedFleet.SCHEMA));
+  }
+
+  private static CompiledProgram withoutGuards() {
+    return CompiledProgram.compile(
+            ScriptedFleet.SCHEMA, 1, new Source("roams", ROAMS), StartPoint.BEGINNING)
+        .orElseThrow();
+  }
+
+  private Deployment deploy(CompiledProgram plain) {
     var lookBack = new LookBack(START, plain.lookBack().readsFrom());
     fleet.catalog.apply(
         new Change.AddProgram("roams", ROAMS, 0, true)

@@ -122,6 +122,10 @@ final class PlanLoader {
     var ending =
         new StartPoint(
             stored.start(), stored.since(), stored.scope().endingAt(program.tenure().until()));
+    if (program.options().plan().get().isMarked() && ending.equals(stored)) {
+      // This build made it for just this run. To make it again could take many seconds.
+      return false;
+    }
     return mayHaveErred(ending)
         && compile(ending).value().orElse(null) instanceof CompiledProgram own
         && !own.plan().equals(program.options().plan().get());
