@@ -228,6 +228,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
 - [`why` was refused for some rules with ticks](why-was-refused-around-ticks.md)
 - [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
+- [Each start of a tally node planned costly runs again](each-start-planned-costly-runs-again.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)

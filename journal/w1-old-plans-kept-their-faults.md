@@ -12,7 +12,7 @@ Raising the version of all plans would have restarted every program, in the midd
 
 **Tests.** `OutdatedPlansTest`, and a mutant.
 
-**Cost.** Each start of a tally node analyzes every program once more, in the background. Such a program reads its look-back again after the upgrade. A depot that is off puts that off.
+**Cost.** Each start of a tally node analyzes every program once more, in the background, [unless this build planned it](each-start-planned-costly-runs-again.md). Such a program reads its look-back again after the upgrade. A depot that is off puts that off.
 
 ## If no new plan can be made
 

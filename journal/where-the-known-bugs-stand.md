@@ -109,6 +109,22 @@ Somebody who wrote none of these read them and their callers, and ran nothing. T
 | `LONGEST_WAIT_MS` in the promise check, 10 s | **Right, with no margin.** The longest wait of a shape with an `at` column is exactly 10 s, in `wait_with_no_value`, and not the 8 s that the third reading names. A row is handed over only if `at` plus its wait is after the boundary, so both strict comparisons still admit every such row. Nothing ties the constant to the shapes: a longer window would silently go undemanded |
 | The stamp of `sliding_count` in the promise check, 999 ms after its least need | **Looser than before, and fitted to the needless wait of `hop`.** A1 owes a row once `progress` reaches its least need, and this model demands it up to 999 ms later. The wait is still reported under B7, so no run passes because of it. Where that wait is mended, the stamp must be the least need again |
 
+### The changes from f5929b0c to 9e980886
+
+Somebody who wrote none of these read every line that they removed from tests, and ran the mutants below.
+
+| change | verdict |
+| --- | --- |
+| The mutant "a twin goes on refusing a receiver that the other serves" switches two fixes off | **Weaker, and mended.** With only its first edit, all four tests of `OldReceiversTest` passed, so nothing there pinned the copy any more. A new test demands the mending before a receiver may pass over, and each fix now has a mutant of its own too |
+| "A twin goes back to its checkpoint while a depot is silent" names a new test | **As strict.** It removes the same guard, and is caught. The earlier test still runs unchanged. It no longer notices this mutant, since only one twin goes back at a time. The new one also takes a twin's disk, and demands the same alerts |
+| "A restarted owner trusts its own disk" | **As strict.** The owner still never prefers the other copy, and the same seeds catch it |
+| Requoted: "a twin saves over the last state", "an older node is lent a checkpoint", "slow planning keeps its fence", "slow planning is always done again", "a plan that is made again is taken for the stored one" | **As strict.** Each makes the same fault, and the same test catches it. The new conditions beside the second and the fourth have mutants of their own |
+| `OldReceiversTest` | **Stricter.** The known bug's test has the same steps and waits, partly in a method of their own, and now counts the answers too |
+| `QuestionFleet`, `Broker`, `SortedHistoryTest`, `SinksTest`, `FoundingDigestsTest`, `HealthProbeTest` | **As strict.** Lines moved into methods, with the same arguments and order, or a record gained an empty field |
+| `EarlierBuildsTest` of plans | **As strict.** It compiles with a start point, as a node does, and asserts the same |
+| The tests that lost their `@KnownBug` | **As strict.** Only the mark is gone |
+| `VersionModels` knows the tables before a start | **Stricter in what it demands, and wider in what it admits.** Rows that an earlier table left open at the start are now owed, and so no longer count as early. They must still follow from the version's own rules. This one was only read |
+
 ## Earlier runs of the promise check
 
 At 296679a9, with seed 307, nine scenarios had no finding, and `retention` failed on [a stale list of versions](p2-a-stale-node-described-programs.md), which is fixed.
