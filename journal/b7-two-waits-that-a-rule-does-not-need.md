@@ -55,6 +55,9 @@ If a salvaged catalog has only a plan's digest, the program is compiled to see w
 **The fix at first lost counts.** A tester upgraded real processes from 08e68a77, and then resumed such a program or changed its priority. Those two calls plan the next run on the threads that examine new programs, and did not read the field. So each lost the counts of one window.
 `Examiner.following` now reads it there (`ApiTest` and `ReplannedHandoverTest`). We then went through every other call of the compiler: the rest plan a new program, a trial or a question, or only judge a text whose runs `RunPlanner` plans.
 
+**Tried by a tester.** After an upgrade of real processes from 08e68a77, the case that lost counts kept them, and so did 49 programs through changes of priority, replacements, restores and tables.
+A second reader agrees with the model's stamp for a window of `k` ms from `w`. For each of its three sizes, a real fleet gave the count at `w + k - 1` and no sooner, counted a fact of that time, and left the row out for a `start` there but not for one just before.
+
 **Tests.** `NeedlessWaitsTest`, `SlidingWindowStampsTest`, `ComputedWaitsTest`, `EarlierBuildsTest` and two mutants. The promise check's model had been given the late stamp, so that it reported only the wait. It now has the end of the window, which demands each row sooner.
 
 **Cost.** A program that an earlier build planned with `hop`, or with any `range` that has a step, keeps the longer wait in all its versions, until it is deleted and added again. So does one that is added while an old tally node runs, and that one starts again once.

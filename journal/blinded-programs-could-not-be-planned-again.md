@@ -43,6 +43,9 @@ Seeds 2027939 and 10028180 pass. The program of the second was mended by the lim
   In a profile, three quarters of that time went into the lifetimes of tables, which are derived again for each placement that is tried. But the last quarter alone uses up the budget, so it would not help to remember them.
   Nor did we make those lifetimes coarser. A table may forget a row only because another drops repeats by the same bounds, so bounds of two precisions could give a false answer.
 
+**Tried by a tester.** On real processes, 50 programs with lookups through derived relations kept their rows through a replacement, a new table, a kill and a change of priority, and no tally node's disk had an undisclosed or private value. About 1,000 generated plans gave no false or missing row against the oracle.
+But `why` said `no candidate` for a row that was waiting, and for one that was among 60,000 answers: its probe also waited for the close of the fact that has the value, and was judged by the waits of the written rule. It is still refused for a threshold over such a lookup through a derived relation.
+
 ## Attempts to break it
 
 - Seeds 10027238, 10026148 and 20026015 (the last two with `-Dtallymark.replacing=50`) and 2010059 (with 100) were still refused. `PushValueTests` made at most 64 copies of relations in all, and guards and predecessors repeat every relation. In the last attempt that limit is now for each relation, and the rounds of splitting grow with the rules. A recursion without end falls back to the old limit, so it does not use up the steps that other attempts need. `PlansBesidePredecessorsTest` and a mutant show it.

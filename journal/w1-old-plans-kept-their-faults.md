@@ -40,3 +40,5 @@ To suspend for that would end every `reached` that was added with the default `s
   Among the plans that 08e68a77 makes for 1,200 more random programs, the comparison named four before this change and none after it. `EarlierBuildsTest` has three such rules, and each is still named with a wait that is too short.
 - We found no way to a loop, a lost answer or a repeat. A run is now known by its start too, so a new plan that equals the old one cannot be taken for it.
 - `AnswersBeforeStartTest` now plants its faulty plan under another source. Its plan and assertions are the same, so it is as strict.
+
+**Tried by a tester.** The plans that 08e68a77 makes for 5,000 generated programs, each with two waits of which many are for a whole table, were compared with and without the allowance for a wait that is no longer. It frees 184 of them, and none of those gave a wrong answer on 60 random histories. Of the first 2,500 plans, 62 gave one on ten histories, and all 62 are still named.

@@ -15,3 +15,5 @@ Eight others were told that the row has too many ticks to look through. That ref
 **Test.** `WhyOfInnerTicksTest`.
 
 **Cost.** Those probes are compiled twice.
+
+**Tried by a tester.** On real processes, 50 programs with a tick inside braces were asked about 400 times, at four stages of uneven closes. No row that was ruled out came later, and none that was called derived failed to come. 18 calls were refused for too many ticks, and none as `tick-without-need`.
