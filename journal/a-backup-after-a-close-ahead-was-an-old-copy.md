@@ -13,4 +13,6 @@ We did not let the check pass over such entries. A twin cannot tell what kind of
 
 **Cost.** Facts outlast their retention while their depot rests, as they do when it is switched off.
 
-**What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so. `RestoredSiteTest` pins the second as a known bug.
+**What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so.
+A tester of this fix found two more such entries: a setting of the depot's clock, and the id of a new Kafka topic. Both are acknowledged to a caller and must outlive a lost disk, so they cannot be put off, and a backup from before them does lack something.
+The check cannot pass over any of these, for the reason above. That would take a new kind of point in the log, which twins and restored sites both understand, and we have not built it. `RestoredSiteTest` has a known bug for the join, the expiry and the clock. `RestoredSiteTest` pins the second as a known bug.

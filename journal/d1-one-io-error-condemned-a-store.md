@@ -68,3 +68,4 @@ Once the catalog's backup is restored, the site is mended as usual.
 **Cost.** A beat has one more flag, which earlier builds ignore. A new site whose spare is down serves 2 s later. A site that never had a log, and has a damaged store that cannot show that, waits until the operator moves the store away.
 
 **What it does not cover.** If both members' disks are empty, the catalog is lost, and every spare is down or empty too, nothing that runs at the site has any trace of the log. It is then like a new site, which must start. A spare that returns keeps its copy, and says that it holds another log.
+Waiting for every spare would mend the case of one that is down, but no new site could then start until its dead spare was removed. We kept the start. `NewSiteTest` has both cases, the first as a known bug.

@@ -64,6 +64,11 @@ In a fleet of under ten depots, a name also waits for a tally node that has been
 A depot's node reads the catalog once after its machine starts. A tally node's sync writes 16 more bytes, and a report has one more flag.
 
 **What it does not cover.** The old machine of a node that was [moved](d10-a-moved-nodes-old-machine-returned.md), if it runs on against the runbook and reaches nobody who knows of the move.
+No message has reached it since it was cut off, so it acts as a node that was never moved, which must serve (P5). The others would have to wait for it as for a tally node that is away, and it never comes back.
+After one move no name could then be used again while a site is down or the depots are closed ahead, and never in a fleet of two voters. `NameGuardTest` has it as a known bug.
+
+A tester of this fix found a second case: one volume that holds both the store and its witness is rolled back in place, and the machine runs on. Every file is then as it was at a moment when the node was right to serve.
+Only something outside the fleet's directory could tell, such as a second witness in shared memory. A node writes nothing there today, and we have not added that. Deleting the witness after a rollback ends the risk. `StoreWitnessTest` has the bug and that remedy.
 
 ## Why P5 cannot be kept whole
 

@@ -36,6 +36,21 @@ class NewSiteTest {
     assertThat(rig.a.node().health().toString()).contains("every copy is lost");
   }
 
+  /** Nothing that runs can tell this from the next case. */
+  @Test
+  @KnownBug("a second log")
+  void norIfThatSpareIsDown() {
+    rig.serving().append(rig.a, scan("P1", 5));
+    rig.world.run(5_000);
+    rig.spare().crash();
+    List.of(rig.a, rig.b).forEach(member -> member.wipe());
+    rig.catalog.loseChangesSince(founding);
+    List.of(rig.a, rig.b).forEach(member -> member.start());
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
+  }
+
   @Test
   void aNewSiteServesWhileItsSpareIsDown() {
     rig.spare().crash();

@@ -236,6 +236,11 @@ public final class FakeDisk {
     return syncs;
   }
 
+  /** Makes a copy stand for the disk of another machine, which never went back in time. */
+  public void markCurrent() {
+    knownToBeCurrent = true;
+  }
+
   void losePower() {
     knownToBeCurrent = false;
     // Losing all of them is the hardest case, so it gets more than its share.

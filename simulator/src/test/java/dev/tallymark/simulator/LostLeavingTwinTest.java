@@ -49,13 +49,43 @@ class LostLeavingTwinTest {
   }
 
   @Test
+  void soCanOneThatWasToKeepTheShardWhenNoNodeIsFree() {
+    var small = new ScriptedFleet(2, 2, 1);
+    Deployment program = small.deploy("missing", missing.source());
+    small.catalog.apply(new Change.AddTally("t2"));
+    small.startTally("t2");
+    small.scan("lost", "d000", HOUR, "arrive");
+    small.scan("fine", "d000", HOUR, "arrive");
+    small.scan("fine", "d001", HOUR + 1, "delivered");
+    small.world.run(15_000);
+    site("d001").forEach(node -> small.member(node).crash());
+    small.catalog.apply(new Change.PlaceShard(0, List.of("t2", "t0")));
+    small.world.run(30_000);
+    assertThat(small.tally("t0").node().releasesOf("t2")).as("while it runs").isEmpty();
+    small.tally("t2").crash();
+    small.world.run(30_000);
+
+    small.tally("t0").node().releasesOf("t2").forEach(small.catalog::apply);
+    assertThat(small.catalog.apply(new Change.RemoveTally("t2"))).isEqualTo(Outcome.CHANGED);
+    assertThat(small.catalog.fleet().shards()).containsExactly(List.of("t0", "t1"));
+    small.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    small.world.run(60_000);
+    small.close(100 * HOUR, "d000");
+    small.settle();
+
+    for (String node : List.of("t0", "t1")) {
+      assertThat(small.answers(node, program)).containsExactly(List.of("lost", "d000", HOUR));
+    }
+  }
+
+  @Test
   void aTwinThatIsToKeepTheShardIsNotReleased() {
     fleet.catalog.apply(new Change.PlaceShard(1, List.of("t0", "t3")));
 
     assertThat(fleet.catalog.apply(new Change.ReleaseTwin(1, "t3"))).isEqualTo(Outcome.REFUSED);
   }
 
-  private List<Change.ReleaseTwin> releasesOf(String node) {
+  private List<Change> releasesOf(String node) {
     return fleet.tally("t0").node().releasesOf(node);
   }
 }

@@ -194,6 +194,26 @@ class NameGuardTest {
     assertThat(servesAt("t2")).as("after one more restart").isFalse();
   }
 
+  /** The new machine saves the removal under the same name, and the old disk never went back. */
+  @Test
+  @KnownBug("the old machine serves the earlier program")
+  void norIsTheOldMachineOfANodeThatWasMoved() {
+    fleet.world.run(20_000);
+    var old = fleet.tally("t2").disk().copy();
+    splitOff("d001-a", "d001-b");
+    remove();
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+
+    fleet.tally("t2").restore(old);
+    fleet.tally("t2").disk().markCurrent();
+    fleet.world.network().heal();
+    splitOff("t2", "d001-a", "d001-b");
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
+
+    assertThat(servesAt("t2")).as("the old machine serves the earlier program").isFalse();
+  }
+
   @Test
   void aNodeThatIsCutOffIsNotMisledByAMemberOnAnOldDisk() {
     fleet.world.run(20_000);

@@ -102,6 +102,64 @@ class RestoredSiteTest {
         .isInstanceOf(Health.Serving.class);
   }
 
+  @Test
+  @KnownBug("the site that had closed for ever")
+  void andThoughItHasClosedForEverAndExpiredFacts() {
+    fleet = new ScriptedFleet(2, 2, 1);
+    fleet.deploy("missing", missing.source());
+    fleet.scan("old", "d000", 1, "arrive");
+    fleet.scan("later", "d001", 50 * HOUR, "arrive");
+    fleet.world.setWallMillis(100 * HOUR);
+    fleet.close(99 * HOUR, "d000", "d001");
+    fleet.close(Time.FOR_EVER, "d000");
+    fleet.settle();
+    FakeDisk.Copy backup = fleet.member("d000-a").disk().copy();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.world.run(60_000);
+    assertThat(fleet.member("d000-a").node().log().start()).as("facts have expired").isPositive();
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a"))
+        .as("the site that had closed for ever")
+        .isInstanceOf(Health.Serving.class);
+  }
+
+  @Test
+  @KnownBug("the site whose clock was set")
+  void andThoughItsAllowanceHasBeenSet() {
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    fleet.member("d000-a").call(node -> node.setClock(OptionalLong.of(3_000), _ -> {}));
+    fleet.world.run(15_000);
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a"))
+        .as("the site whose clock was set")
+        .isInstanceOf(Health.Serving.class);
+  }
+
+  /** It may have seen more of the log than the others, so only the operator can give it up. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t1", "t2"})
+  void aLostTwinOfAShardThatIsMovingIsAwaitedUntilItIsRemoved(String lost) {
+    fleet.catalog.apply(new Change.AddTally("t2"));
+    fleet.startTally("t2");
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t2")));
+    fleet.tally(lost).crash();
+    restore(backup, "d000-a");
+    fleet.world.run(30_000);
+    assertThat(health("d000-a")).asString().contains("restored", "[" + lost + "]");
+
+    fleet.tally("t0").node().releasesOf(lost).forEach(fleet.catalog::apply);
+    fleet.catalog.apply(new Change.RemoveTally(lost));
+    fleet.settle();
+
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+  }
+
   private FakeDisk.Copy closeAheadAndBackUp() {
     fleet.world.setWallMillis(10 * HOUR);
     fleet.close(9 * HOUR, "d000");

@@ -52,6 +52,29 @@ class WriteOffPastTest {
     }
   }
 
+  /** No disk is left that has the count, or the facts behind it. */
+  @Test
+  @KnownBug("the count that was delivered")
+  void andItOutlastsTheLossOfEveryTallyDisk() {
+    Deployment program = countBothSitesAndWriteOneOff();
+    loseEveryTallyDisk();
+
+    assertThat(admin.rowsAt("t2", program))
+        .as("the count that was delivered")
+        .containsExactly("2 v1");
+  }
+
+  @Test
+  void theCountThatTakesItsPlaceIsLabeledAndIsNotSentToASubscriberThatResumes() {
+    Deployment program = countBothSitesAndWriteOneOff();
+    String cursor = fleet.events("t2", program, Optional.empty()).getLast().cursor();
+    loseEveryTallyDisk();
+
+    assertThat(ScriptedFleet.rowsOf(fleet.events("t2", program, Optional.of(cursor)))).isEmpty();
+    assertThat(WriteOffTest.labelsOf(fleet.events("t2", program, Optional.empty())).values())
+        .containsExactly(List.of("d001"));
+  }
+
   @Test
   void anAnswerOfANodeThatWasAwayComesToTheOthersWhenItIsBack() {
     Deployment program = admin.deploy("hit", Reviser.hits("damaged"));
@@ -153,6 +176,24 @@ class WriteOffPastTest {
     fleet.tally("t0").start();
     fleet.tally("t1").start();
     fleet.settle();
+  }
+
+  private Deployment countBothSitesAndWriteOneOff() {
+    Deployment program = admin.deploy("scans", COUNT);
+    fleet.scan("A", "d000", 2_000, "arrive");
+    fleet.scan("B", "d001", 2_000, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.settle();
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    writeOff();
+    assertThat(admin.rowsAt("t2", program)).containsExactly("2 v1");
+    return program;
+  }
+
+  private void loseEveryTallyDisk() {
+    TALLIES.forEach(node -> fleet.tally(node).wipe());
+    TALLIES.forEach(node -> fleet.tally(node).start());
+    fleet.world.run(60_000);
   }
 
   private void writeOff() {

@@ -230,11 +230,11 @@ public interface Tally {
   boolean isWhole();
 
   /**
-   * The changes that let a node go which has been silent for long, and is leaving some shards. A
-   * move ends only once every depot is heard, and a site that is lost cannot be written off while a
-   * tally node is silent.
+   * The changes that let a node go which has been silent for long, and runs shards that are moving.
+   * They are to be made in this order. A move ends only once every depot is heard, and a site that
+   * is lost cannot be written off while a tally node is silent.
    */
-  List<Change.ReleaseTwin> releasesOf(String node);
+  List<Change> releasesOf(String node);
 
   /**
    * Has the tokens in these rows disclosed, on the account of somebody who asks about a program.

@@ -318,7 +318,7 @@ public final class TallyNode implements Tally {
   }
 
   @Override
-  public List<Change.ReleaseTwin> releasesOf(String node) {
+  public List<Change> releasesOf(String node) {
     return Understudy.releasesOf(node, catalog.current(), answers);
   }
 

@@ -39,15 +39,25 @@ final class Understudy {
     host.clock().after(LOOK_MILLIS, this::look);
   }
 
-  /** A twin that is leaving counts as lost as soon as any other would, while another is heard. */
-  static List<Change.ReleaseTwin> releasesOf(String node, Fleet fleet, Answers answers) {
-    var releases = new ArrayList<Change.ReleaseTwin>();
+  /**
+   * A twin of a shard that is moving counts as lost as soon as any other would, while another is
+   * heard. If it was to keep the shard, it first changes places with one that was to leave, since
+   * there may be no free node to stand in.
+   */
+  static List<Change> releasesOf(String node, Fleet fleet, Answers answers) {
+    var releases = new ArrayList<Change>();
     for (int number = 0; number < fleet.shards().size(); number++) {
       int shard = number;
       List<String> twins = fleet.shards().get(shard);
-      if (twins.indexOf(node) >= 2
+      if (twins.size() > 2
+          && twins.contains(node)
           && answers.silentMillis(shard, node) > LOST_MILLIS
           && twins.stream().anyMatch(twin -> answers.silentMillis(shard, twin) < LOST_MILLIS)) {
+        if (twins.indexOf(node) < 2) {
+          List<String> keepers =
+              twins.stream().filter(twin -> !twin.equals(node)).limit(2).toList();
+          releases.add(new Change.PlaceShard(shard, keepers));
+        }
         releases.add(new Change.ReleaseTwin(shard, node));
       }
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Has a running fleet make rounds of {@link ShardMoves}, each after the last has ended. */
@@ -32,12 +33,12 @@ record ShardMover(Admin admin) {
   void evacuate(String node) throws IOException, InterruptedException {
     for (int looks = 1; ; looks++) {
       JsonNode shards = shards();
-      boolean isLeaving = isAmong(shards, "leaving", node);
-      if (!isLeaving && !isAmong(shards, "twins", node)) {
+      if (shards.valueStream().noneMatch(shard -> runs(node, shard))) {
         return;
       }
       if (!moving(shards).isEmpty()) {
-        if (isLeaving && looks % LOOKS_A_RELEASE == 0) {
+        if (looks % LOOKS_A_RELEASE == 0
+            && moving(shards).stream().anyMatch(shard -> runs(node, shard))) {
           removeIfLost(node);
         }
         awaitNextLook(shards, looks);
@@ -107,10 +108,9 @@ record ShardMover(Admin admin) {
         .toList();
   }
 
-  private static boolean isAmong(JsonNode shards, String role, String node) {
-    return shards
-        .valueStream()
-        .flatMap(shard -> shard.path(role).valueStream())
+  private static boolean runs(String node, JsonNode shard) {
+    return Stream.of("twins", "leaving")
+        .flatMap(role -> shard.path(role).valueStream())
         .anyMatch(name -> name.asString().equals(node));
   }
 

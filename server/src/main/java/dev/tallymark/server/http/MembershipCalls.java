@@ -35,35 +35,42 @@ record MembershipCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bod
         view -> {
           requireOtherCopies(view, node);
           boolean replied = view.shards().stream().anyMatch(twins -> twins.containsKey(node));
-          releaseAndRemove(
-              session,
-              node,
-              replied ? List.of() : session.ask(machines -> machines.role().releasesOf(node)));
+          List<Change> releases =
+              replied ? List.of() : session.ask(machines -> machines.role().releasesOf(node));
+          release(session, releases, () -> remove(session, node, !releases.isEmpty()));
         });
   }
 
   /** A release that is refused shows in the refusal of the removal. */
-  private static void releaseAndRemove(
-      Session<Tally> session, String node, List<Change.ReleaseTwin> releases) {
-    if (!releases.isEmpty()) {
-      session.<Catalog.Outcome>await(
-          (machines, done) -> machines.catalog().propose(releases.getFirst(), done),
-          outcome -> {
-            if (outcome == Catalog.Outcome.UNKNOWN) {
-              throw Problem.noQuorum();
-            }
-            releaseAndRemove(session, node, releases.subList(1, releases.size()));
-          });
+  private static void release(Session<Tally> session, List<Change> releases, Runnable then) {
+    if (releases.isEmpty()) {
+      then.run();
       return;
     }
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(releases.getFirst(), done),
+        outcome -> {
+          if (outcome == Catalog.Outcome.UNKNOWN) {
+            throw Problem.noQuorum();
+          }
+          release(session, releases.subList(1, releases.size()), then);
+        });
+  }
+
+  /** A 409 would say that nothing was done, which is not so once a shard has let the node go. */
+  private static void remove(Session<Tally> session, String node, boolean wasReleased) {
+    Problem stillRuns =
+        wasReleased
+            ? Problem.unavailable(node + " is lost, and not all of its shards have let it go yet")
+            : new Problem(
+                409,
+                node + " still runs a shard. Move that first, as `tallymark remove-node` does.");
     propose(
         session,
         new Change.RemoveTally(node),
         fleet ->
             fleet.tallies().contains(node)
-                ? new Problem(
-                    409,
-                    node + " still runs a shard. Move that first, as `tallymark remove-node` does.")
+                ? stillRuns
                 : new Problem(
                     404, "There is no tally node of this name. GET /v1/tallies lists them."));
   }

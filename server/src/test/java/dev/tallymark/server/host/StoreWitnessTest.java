@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.Out;
+import dev.tallymark.server.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -149,6 +150,28 @@ class StoreWitnessTest {
     markCurrent();
     copy(witness, saved);
     putBack(witness);
+    assertThat(runAndSayIfCurrent()).isFalse();
+  }
+
+  @Test
+  @KnownBug("a store that went back with its witness")
+  void norOnceItHasGoneBackInPlaceWithItsWitness() throws IOException {
+    markCurrent();
+    copy(machine, saved);
+    assertThat(runAndSayIfCurrent()).isTrue();
+    overwrite(saved, machine);
+
+    assertThat(runAndSayIfCurrent()).as("a store that went back with its witness").isFalse();
+  }
+
+  @Test
+  void norOnceItsWitnessHasBeenDeletedAfterThat() throws IOException {
+    markCurrent();
+    copy(machine, saved);
+    assertThat(runAndSayIfCurrent()).isTrue();
+    overwrite(saved, machine);
+    delete(witness);
+
     assertThat(runAndSayIfCurrent()).isFalse();
   }
 

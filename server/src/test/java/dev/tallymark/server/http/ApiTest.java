@@ -157,7 +157,7 @@ class ApiTest {
     }
 
     @Override
-    public List<Change.ReleaseTwin> releasesOf(String node) {
+    public List<Change> releasesOf(String node) {
       return List.of();
     }
 
