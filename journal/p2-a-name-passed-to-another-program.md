@@ -70,6 +70,8 @@ After one move no name could then be used again while a site is down or the depo
 A tester of this fix found a second case: one volume that holds both the store and its witness is rolled back in place, and the machine runs on. Every file is then as it was at a moment when the node was right to serve.
 Only something outside the fleet's directory could tell, such as a second witness in shared memory. A node writes nothing there today, and we have not added that. Deleting the witness after a rollback ends the risk. `StoreWitnessTest` has the bug and that remedy.
 
+**Tried by a tester.** On real processes a voter that had only restarted served with no quorum, as did one after a rolling upgrade, and one whose data directory was written back in place answered 503 at two starts in a row. When its witness was written back in place too, with no restart of the kernel, it served the earlier program.
+
 ## Why P5 cannot be kept whole
 
 P5 says that running programs go on without a quorum. A new subscriber at a node that is cut off is refused all the same. Take two fleets in which that node hears nothing from the same moment on.
