@@ -31,4 +31,18 @@ The test that was a known bug now passes with as strict a check, and the new one
 Each further row multiplies the search, and the chance of a false match that loses an answer, by the length of the log. Any sketch of a fixed size has such a limit, so we undid it.
 
 **A later reading.** The argument for two derivations holds. The node could hold back P until it has heard the first depot, but it would have to hold back every new row with it, against B3.
-A node that has heard both depots could in principle know better. But the twin drops the second derivation as a repeat, so the answer log never learns its earlier time. We have not tried to change that.
+A node that has heard both depots could in principle know better. But the twin drops the second derivation as a repeat, so the answer log never learns its earlier time.
+
+## A node that has heard both twins
+
+**Found by** reading the paragraph above.
+
+**Cause.** If two nodes have different stamps for a row, then some twin has sent each of them, and every node reads every twin. But the log dropped the second copy unseen, even if its stamp was the earlier one.
+
+**Fix.** A node remembers the stamp and the position of each recent answer. A copy with an earlier stamp, and the same version and need, takes the stored answer's place, as if it had come first (`Tail.preferEarlierStamp`). The subscriber's `progress` then covers it.
+
+**Test.** `RepeatAfterResumingTest#aNodeThatHasCaughtUpKnowsThatTheProgressCoveredIt`, with a mutant.
+
+**Cost.** Each recent answer takes 16 more bytes of the same 16 MiB, so fewer are remembered. A copy with an earlier stamp costs a read and a write. Nothing changes on disk or on the wire.
+
+**What is left.** The row still comes again if the other twin is never heard, if its copy has another need, or if it comes after a restart of the node or a few hundred thousand answers later.

@@ -68,6 +68,27 @@ class RepeatAfterResumingTest {
     assertThat(rows).as("a row that the progress covered").doesNotContain(List.of("P"));
   }
 
+  /** Each node got P first from another depot, and t1 has since heard the other twin. */
+  @Test
+  void aNodeThatHasCaughtUpKnowsThatTheProgressCoveredIt() {
+    var oneShard = new ScriptedFleet(2, 2, 1);
+    Deployment program = oneShard.deploy("seen", seen.source());
+    oneShard.world.network().cut(List.of("t1"), List.of("t0", "d000-a", "d000-b"));
+    oneShard.scans(List.of("O", "P"), "d000", 500, "arrive");
+    oneShard.close(1_000, "d000", "d001");
+    oneShard.settle();
+    String cursor = oneShard.events("t0", program, Optional.empty()).getLast().cursor();
+    oneShard.scans(List.of("P", "Q"), "d001", 5_000, "arrive");
+    oneShard.settle();
+    oneShard.world.network().heal();
+    oneShard.world.run(10_000);
+
+    assertThat(ScriptedFleet.rowsOf(oneShard.events("t1", program, Optional.of(cursor))))
+        .containsExactly(List.of("Q"));
+    assertThat(oneShard.answers("t1", program))
+        .containsExactlyInAnyOrder(List.of("O"), List.of("P"), List.of("Q"));
+  }
+
   /** The subscriber lacks a row that t1, which lost its disk, has ahead of some that it has. */
   private String cursorOfAnotherOrder() {
     String cursor = readAllThatRanAhead();

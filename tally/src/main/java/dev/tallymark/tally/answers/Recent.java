@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identities of the last few hundred thousand answers at a node, exactly. The other twin's copy
@@ -11,13 +12,19 @@ import java.util.Arrays;
 final class Recent {
   private static final int GENERATION_BYTES = 8 << 20;
 
+  /** The stamp with which an answer first came, and the position that it would have got. */
+  record Arrival(long stamp, long position) {}
+
+  private static final int ARRIVAL_BYTES = 2 * Long.BYTES;
+
   private static final class Generation {
-    // Each text comes after its length. A slot has a text's hash above its offset, or is zero.
+    // Each text lies between its length and its arrival. A slot has a text's hash above its offset,
+    // or is zero.
     private ByteBuffer texts = ByteBuffer.allocate(256);
     private long[] slots = new long[16];
     private int size;
 
-    boolean has(byte[] text, int hash) {
+    @Nullable Arrival find(byte[] text, int hash) {
       for (int at = home(hash); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
         int from = (int) slots[at];
         if ((int) (slots[at] >>> 32) == hash
@@ -28,18 +35,19 @@ final class Recent {
                 text,
                 0,
                 text.length)) {
-          return true;
+          int end = from + text.length;
+          return new Arrival(texts.getLong(end), texts.getLong(end + Long.BYTES));
         }
       }
-      return false;
+      return null;
     }
 
-    void add(byte[] text, int hash) {
-      if (texts.remaining() < Integer.BYTES + text.length) {
+    void add(byte[] text, int hash, Arrival arrival) {
+      if (texts.remaining() < Integer.BYTES + text.length + ARRIVAL_BYTES) {
         texts = ByteBuffer.allocate(2 * texts.capacity() + text.length).put(texts.flip());
       }
       place((long) hash << 32 | texts.putInt(text.length).position());
-      texts.put(text);
+      texts.put(text).putLong(arrival.stamp).putLong(arrival.position);
       if (++size > slots.length / 2) {
         long[] old = slots;
         slots = new long[2 * old.length];
@@ -79,19 +87,22 @@ final class Recent {
     return generation - earlier <= 1;
   }
 
-  /** False if it is among them already. */
-  boolean add(byte[] identity, long hash) {
-    if (young.has(identity, (int) hash) || old.has(identity, (int) hash)) {
-      return false;
-    }
-    if (young.texts.position() + identity.length > GENERATION_BYTES) {
+  /** How it first came, if it is among them. */
+  @Nullable Arrival find(byte[] identity, long hash) {
+    return young.find(identity, (int) hash) instanceof Arrival arrival
+        ? arrival
+        : old.find(identity, (int) hash);
+  }
+
+  /** It must not be among them yet. */
+  void add(byte[] identity, long hash, Arrival arrival) {
+    if (young.texts.position() + identity.length + ARRIVAL_BYTES > GENERATION_BYTES) {
       Generation spare = old;
       old = young;
       young = spare;
       young.clear();
       generation++;
     }
-    young.add(identity, (int) hash);
-    return true;
+    young.add(identity, (int) hash, arrival);
   }
 }
