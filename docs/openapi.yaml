@@ -1103,6 +1103,7 @@ components:
         outputs: {type: object, description: 'The columns of each output.', additionalProperties: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}}
         more: {type: boolean, description: 'Whether the node has further answers now.'}
         node_through: {$ref: '#/components/schemas/Time', description: 'While there is more, the progress of this node. A last page with a lower `through` is of a node that is behind.'}
+        node_answers: {type: integer, format: int64, description: 'How many answers this node has had, whatever the filter, with those that have expired. A last page with fewer than an earlier page is of a node that is behind.'}
         cut_off: {type: boolean, description: 'On a last page, if the node is cut off, so that others may have more.'}
         next: {type: string}
         origin: {type: integer, format: int64, description: 'Differs if the name has come to hold another program.'}

@@ -15,6 +15,8 @@ Otherwise it goes on at the other nodes for up to 10 s, and then `export` exits 
 
 **Cost.** Pages have two more members. After a change of node, a reading makes a call at each node, and waits 10 s for each that hangs. An export from a node that is cut off exits with 5 if no other replies, even when nothing is missing.
 
-**Limits.** Answers that stream ahead of progress are not counted. So if the first node is lost, and all that are left were cut off under 15 s ago at the same progress, the newest of those can be missing with no warning. Nodes of an earlier build send neither member.
+**Tried by a tester.** That fix did not count the answers that stream ahead of progress: with progress standing still, and the first node killed 9 s after the other was cut off, `export` and Python gave 11,000 of 12,000 answers with no warning. So they did when a third node had them all but was paused, since its timeout is passed over. They gave every answer, or warned, when progress covered the answers, when the node knew that it was cut off, when a third node replied, and when the next node had been paused and was 120,000 answers behind.
 
-**Tried by a tester.** The limit above is real on separate processes: with progress standing still, and the first node killed 9 s after the other was cut off, `export` and Python gave 11,000 of 12,000 answers with no warning. So they did when a third node had them all but was paused, since its timeout is passed over. They gave every answer, or warned, when progress covered the answers, when the node knew that it was cut off, when a third node replied, and when the next node had been paused and was 120,000 answers behind.
+**The second fix.** Every page says how many answers its node has had (`node_answers`). A reading is whole only if it ends at a node with as many as any that had more to give. The test is `NodeThatIsBehindIT.itSaysSoIfNoNodeHasStreamedAsManyAsTheFirst`. It costs a third member, and a needless warning if the first node is lost and those that are left have shorter logs for another reason, such as having begun after answers expired.
+
+**Still open.** A count does not show which answers a node has. If the first node is lost, and the next has as many but lacks some that streamed ahead of progress, those are missing with no warning. `NodeThatIsBehindIT.itSaysSoIfTheNodeThatIsLeftHasAsManyAnswersButOthers` shows it. A page would have to name those answers, or every such loss would have to warn. Neither was tried. Nodes of an earlier build send none of the three members.

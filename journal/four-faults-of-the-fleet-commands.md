@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| On a new machine, `restore` and then `up --data DIR` started the node on an empty disk, and left the backup's facts on the other | Only `up` remembers where the data is, so `restore` wrote to the default place | The first `up` moves a store from there. It refuses if both places have one |
+| On a new machine, `restore` and then `up --data DIR` started the node on an empty disk, and left the backup's facts on the other | Only `up` remembers where the data is, so `restore` wrote to the default place | The first `up` moves a store from there. It refuses if the two places have different ones |
 | `move-node` put both twins of a shard on one host. So did `move-shard` | Only a depot's nodes were checked | Both refuse. If no tally node replies, `move-node` goes by the founding placement |
 | `add-depot` reported success for the name of a written-off site, and ignored its `--hosts` | The catalog took it for a repeat | The call gets 409. `add-depot`, `add-tally` and `add-spare` refuse a known name with other hosts |
 | Once the founding admin token was revoked, every such command failed, and blamed the nodes | They read only `tokens.json` | They try the environment's token first, and say if no token is taken |
@@ -15,4 +15,5 @@
 
 **Limits.** Two voters may still share a host, as `configure` allows. The catalog knows no hosts, so a node that stands in for a silent twin may be on the other twin's host.
 
-**Tried by a tester.** The script that showed the four faults now passes, and the documented uses of `add-*`, `move-node`, `move-shard`, `rebalance` and `remove-node` went through, also with an analyst's, a depot's or an unknown token in the environment. `up --data` was interrupted at seven points, and a whole store was always left. But if it is killed between its two renames, the next `up` refuses until one of two equal stores is moved aside, and a later kill leaves `restore-under-way` in the old place.
+**Tried by a tester.** The script that showed the four faults now passes, and the documented uses of `add-*`, `move-node`, `move-shard`, `rebalance` and `remove-node` went through, also with an analyst's, a depot's or an unknown token in the environment. `up --data` was interrupted at seven points, and a whole store was always left. But if it was killed between its two renames, the next `up` refused until one of two equal stores was moved aside, and a later kill left `restore-under-way` in the old place.
+Now it finishes the move if the two stores are equal byte for byte, which costs a reading of both, and it deletes what was left. The test is `BackupIT.anUpThatWasKilledLateInTheMoveOfAStoreRunsAgain`.

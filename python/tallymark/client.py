@@ -267,6 +267,8 @@ class _Pages:
         self._visited = set()
         # The furthest progress that a node has shown. The reading is not whole before it.
         self._goal = -float("inf")
+        # The most answers that a node had while it had more to give. Some run ahead of progress.
+        self._most_answers = 0
 
     def __iter__(self):
         yield from self._read_to_end(self._client, SILENCE_SECONDS)
@@ -293,8 +295,11 @@ class _Pages:
             self._query["after"] = page["next"]
             through = page.get("through", -float("inf"))
             self._goal = max(self._goal, through, page.get("node_through", through))
+            if page["more"]:
+                self._most_answers = max(self._most_answers, page.get("node_answers", 0))
             yield page
-        self.whole |= not page.get("cut_off") and through >= self._goal
+        has_as_many = page.get("node_answers", self._most_answers) >= self._most_answers
+        self.whole |= not page.get("cut_off") and through >= self._goal and has_as_many
 
 
 def _read_question(reply):

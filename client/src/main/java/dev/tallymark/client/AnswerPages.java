@@ -24,6 +24,9 @@ final class AnswerPages {
   /** The furthest progress that a node has shown. The reading is not whole before it. */
   private long goal = Long.MIN_VALUE;
 
+  /** The most answers that a node had while it had more to give. Some run ahead of progress. */
+  private long mostAnswers;
+
   private record Reply(URI node, AnswerQuery.Page page) {}
 
   AnswerPages(Nodes nodes, String path, AnswerQuery query, Predicate<AnswerQuery.Page> reader) {
@@ -86,12 +89,17 @@ final class AnswerPages {
 
   private void take(AnswerQuery.Page page) {
     goal = Math.max(goal, Math.max(time(page, "through"), time(page, "node_through")));
+    if (page.more()) {
+      mostAnswers = Math.max(mostAnswers, page.json().path("node_answers").asLong(0));
+    }
     query = query.following(page);
     stopped = !reader.test(page);
   }
 
   private boolean isWhole(AnswerQuery.Page last) {
-    return !last.json().path("cut_off").asBoolean(false) && time(last, "through") >= goal;
+    return !last.json().path("cut_off").asBoolean(false)
+        && time(last, "through") >= goal
+        && last.json().path("node_answers").longValueOpt().orElse(mostAnswers) >= mostAnswers;
   }
 
   private static long time(AnswerQuery.Page page, String member) {

@@ -84,6 +84,11 @@ public interface Tally {
       return 0;
     }
 
+    /** How many answers this node has had, with those that have expired. */
+    default long logLength() {
+      return 0;
+    }
+
     /** The progress that it would be told of after all that this node has now, if there is any. */
     default OptionalLong progressAtEnd() {
       return OptionalLong.empty();

@@ -43,6 +43,24 @@ final class Folders {
     }
   }
 
+  /** Whether two directories hold equal files and nothing else, with no link to the other. */
+  static boolean areCopies(Path one, Path other) throws IOException {
+    List<Path> files = list(one);
+    if (files.isEmpty() || files.size() != list(other).size()) {
+      return false;
+    }
+    for (Path file : files) {
+      Path copy = other.resolve(requireNonNull(file.getFileName()));
+      if (!Files.isRegularFile(file)
+          || !Files.isRegularFile(copy)
+          || Files.isSameFile(file, copy)
+          || Files.mismatch(file, copy) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   static void delete(Path path) throws IOException {
     if (!Files.isSymbolicLink(path)) {
       for (Path entry : list(path)) {

@@ -70,27 +70,42 @@ record Share(
   private void takeOverStore(FleetDir dir, String name) throws IOException {
     Path from = ALL.dataOf(dir, name);
     Path to = dataOf(dir, name);
-    if (!Files.isDirectory(Backup.storeIn(from))
-        || (Files.exists(to) && Files.isSameFile(from, to))) {
+    Path copied = from.resolve(RestoreCommand.DRAFT);
+    if (Files.exists(to) && Files.exists(from) && Files.isSameFile(from, to)) {
+      return;
+    }
+    if (!Files.isDirectory(Backup.storeIn(from))) {
+      if (Files.isDirectory(Backup.storeIn(to))) {
+        // An earlier move may have been cut short at its last step.
+        Folders.delete(copied);
+      }
       return;
     }
     if (new Presence(dir, name).isRunning()) {
       throw new BadConfig("%s is running with its data in %s.".formatted(name, from));
     }
-    if (Files.exists(Backup.storeIn(to))) {
+    boolean arrived = Files.exists(Backup.storeIn(to));
+    if (arrived && !Folders.areCopies(Backup.storeIn(from), Backup.storeIn(to))) {
       throw new BadConfig(
           "%s has a store in %s, and another in %s. Move the one that it must not use aside."
               .formatted(name, from, to));
     }
     // The node never sees half a store, wherever this is cut short.
     Path draft = to.resolve(RestoreCommand.DRAFT);
-    Folders.delete(draft);
-    Backup.copyStore(from, draft);
-    Files.move(Backup.storeIn(draft), Backup.storeIn(to), StandardCopyOption.ATOMIC_MOVE);
+    if (arrived) {
+      // An operator's own copy may not be durable yet.
+      for (Path file : Folders.list(Backup.storeIn(to))) {
+        Folders.sync(file);
+      }
+      Folders.sync(Backup.storeIn(to));
+    } else {
+      Folders.delete(draft);
+      Backup.copyStore(from, draft);
+      Files.move(Backup.storeIn(draft), Backup.storeIn(to), StandardCopyOption.ATOMIC_MOVE);
+    }
     Folders.delete(draft);
     Folders.sync(to);
     Folders.sync(dataRoot(dir));
-    Path copied = from.resolve(RestoreCommand.DRAFT);
     Folders.delete(copied);
     Files.move(Backup.storeIn(from), copied, StandardCopyOption.ATOMIC_MOVE);
     Folders.delete(copied);

@@ -208,6 +208,34 @@ class BackupIT {
     }
   }
 
+  @Test
+  void anUpThatWasKilledLateInTheMoveOfAStoreRunsAgain() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Path dir = cluster.dir();
+      Node owner = cluster.node("d000-a");
+      owner.insist("POST", "/v1/facts/scan", scan("Kept", "d000", 1)).is(200);
+      succeed(tallymark("down", "--dir", dir));
+      Files.delete(dir.resolve("run/share.json"));
+      Path disk = temp.resolve("disk");
+      succeed(Shell.run("cp", "-a", dir.resolve("data"), disk));
+      // Each store has been copied. Only that of t0 has been put aside to be deleted.
+      Files.move(dir.resolve("data/t0/store"), dir.resolve("data/t0/restore-under-way"));
+      Files.createDirectory(disk.resolve("d000-a/restore-under-way"));
+      Path differs = Files.writeString(dir.resolve("data/d000-a/store/differs"), "a");
+      Path copy = Files.writeString(disk.resolve("d000-a/store/differs"), "b");
+      expectRefusal("and another in", "up", "--dir", dir, "--data", disk, "--no-start");
+      Files.delete(differs);
+      Files.delete(copy);
+
+      succeed(tallymark("up", "--dir", dir, "--data", disk));
+
+      assertThat(owner.insist("GET", "/v1/facts/scan", "").is(200).text()).contains("Kept");
+      assertThat(dir.resolve("data/d000-a/store")).doesNotExist();
+      assertThat(dir.resolve("data/t0/restore-under-way")).doesNotExist();
+      assertThat(disk.resolve("d000-a/restore-under-way")).doesNotExist();
+    }
+  }
+
   private void destroy(Node node) throws Exception {
     Files.move(node.data(), temp.resolve("lost " + node.name()));
   }

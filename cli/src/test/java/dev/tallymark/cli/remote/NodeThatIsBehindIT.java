@@ -4,6 +4,7 @@ import static dev.tallymark.cli.remote.FakeNodes.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
+import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.cli.remote.FakeNodes.Reply;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -78,6 +80,33 @@ class NodeThatIsBehindIT {
                     ? page("'more': false,")
                     : page("'more': true, 'through': 9,", "P1"));
     assertThat(read(reader, false, node)).containsExactly("P1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itSaysSoIfNoNodeHasStreamedAsManyAsTheFirst(Reader reader) throws Exception {
+    URI first = lostAfterOnePage("'node_answers': 2,");
+    assertThat(read(reader, false, first, ending("'node_answers': 1,"))).containsExactly("P1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatHasStreamedAsManyEndsIt(Reader reader) throws Exception {
+    URI first = lostAfterOnePage("'node_answers': 2,");
+    assertThat(read(reader, true, first, ending("'node_answers': 2,", "P2")))
+        .containsExactly("P1", "P2");
+  }
+
+  /** The lost node had P1 and P2. The other has P3 and P4, from a depot that only it heard. */
+  @Test
+  @KnownBug("a warning that P2 is missing")
+  void itSaysSoIfTheNodeThatIsLeftHasAsManyAnswersButOthers() throws Exception {
+    URI first = lostAfterOnePage("'node_answers': 2,");
+    String urls = first + "," + ending("'node_answers': 2,", "P3", "P4");
+    String path = "PYTHONPATH=" + Shell.HOME.resolve("python");
+    assertThat(Shell.run("env", path, "python3", "-Bc", PYTHON, urls).output())
+        .as("a warning that P2 is missing")
+        .contains("may be missing");
   }
 
   private URI lostAfterOnePage(String members) throws IOException {

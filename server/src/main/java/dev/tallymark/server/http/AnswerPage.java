@@ -67,6 +67,8 @@ final class AnswerPage {
             Math.min(limit - answers.size(), Tally.Subscription.EVENTS_A_POLL));
     session.ask(_ -> subscription.poll(wanted)).stream().filter(filter::passes).forEach(this::take);
     session.exchange().holdForReply(heapBytes);
+    // This is asked first, so that a last page counts no answer that came after it.
+    rest.put("node_answers", session.<Long>ask(_ -> subscription.logLength()));
     boolean more = session.ask(_ -> subscription.unread()) > 0;
     boolean full =
         answers.size() >= limit

@@ -146,6 +146,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public long logLength() {
+    return log.isRemoved() ? 0 : log.length();
+  }
+
+  @Override
   public OptionalLong progressAtEnd() {
     return log.isRemoved() || log.progress() == Time.NEVER
         ? OptionalLong.empty()
