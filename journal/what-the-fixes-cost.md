@@ -41,3 +41,34 @@ The same again, from 08e68a77 to 3c2db5ea. That has the sync before a streamed a
 | CPU of the whole run, with loading, s | 615 (609 to 675) | 664 (653 to 703) |
 
 So the later fixes show no further cost at this size. The narrow programs have only 7 or 8 streamed answers in a run, and we do not know why `reached` got faster. One run of 3c2db5ea had 20 facts refused as late, none of which was due on time.
+
+## With the fixes up to ab3bef8f
+
+The same again, from 08e68a77 to ab3bef8f. All six runs finished and are in the table. Every checked answer was right.
+
+| | 08e68a77 | ab3bef8f |
+| --- | ---: | ---: |
+| wait for `missing`, p50, ms | 10.5 (10.0 to 11.0) | 15.4 (14.3 to 18.2) |
+| wait for `missing`, p99, ms | 14.4 (12.8 to 16.3) | 21.9 (21.2 to 22.6) |
+| close to `progress` of `missing`, p50, ms | 7.2 (7.1 to 7.5) | 11.4 (10.6 to 12.0) |
+| streamed answers of `reached`, p50, ms | 12.7 (12.4 to 13.2) | 10.5 (10.4 to 11.8) |
+| streamed answers of narrow programs, p50, ms | 7.7 (6.7 to 9.4) | 11.0 (10.5 to 11.6) |
+| ack, p50, ms | 3.3 (3.2 to 3.4) | 3.7 (3.6 to 3.9) |
+| ack, p99, ms | 10.6 (8.9 to 15.0) | 9.2 (9.0 to 93.4) |
+| depots, cores | 0.11 (0.10 to 0.11) | 0.12 (0.11 to 0.13) |
+| tally nodes, cores | 0.28 (0.22 to 0.30) | 0.23 (0.22 to 0.25) |
+| tally nodes, MiB | 3,863 (3,856 to 4,569) | 4,962 (4,952 to 5,229) |
+| CPU of the whole run, with loading, s | 582 (569 to 711) | 675 (660 to 724) |
+
+So the waits show no further cost since 3c2db5ea at this size. The tally nodes' memory is about 5% above that commit's, which was measured at another time.
+A run had 23 to 54 alerts of `missing`, and the runs of ab3bef8f had about 8% more facts. The first run of each commit took the most CPU.
+In the second run of ab3bef8f, the one with an ack p99 of 93.4 ms, a close took 201 ms to reach `progress`. We do not know why. Its first run had 20 facts refused as late, none of which was sent on time.
+
+The same runs show costs that the earlier tables have no rows for, so we cannot say which fixes brought them.
+
+| | 08e68a77 | ab3bef8f |
+| --- | ---: | ---: |
+| backfill of `missing_unless_contained`, s | 16.2 (16.0 to 20.2) | 24.5 (23.5 to 26.0) |
+| depots, MiB | 956 (932 to 968) | 1,156 (1,108 to 1,159) |
+| tally nodes' heap, MiB | 1,044 (1,025 to 1,046) | 1,949 (1,939 to 1,955) |
+| tally nodes' disk, MiB | 531 (529 to 532) | 978 (885 to 1,076) |
