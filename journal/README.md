@@ -196,6 +196,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
+- [`why` ruled a row out while its probe waited](why-ruled-a-row-out-while-its-probe-waited.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)

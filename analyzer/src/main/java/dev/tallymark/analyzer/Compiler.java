@@ -28,6 +28,8 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -44,8 +46,13 @@ public final class Compiler {
 
   public record Explained(Plan plan, LookBack lookBack, Explanation explanation) {}
 
-  /** A plan that is right only on the facts of its look-back, and the analysis behind it. */
-  public record Compiled(Analysis analysis, Plan plan, LookBack lookBack) {}
+  /**
+   * A plan that is right only on the facts of its look-back, and the analysis behind it.
+   *
+   * @param mayWaitLonger whether it took the further rewrites of blinded values, after which a
+   *     point can wait for a close that the analysis does not name
+   */
+  public record Compiled(Analysis analysis, Plan plan, LookBack lookBack, boolean mayWaitLonger) {}
 
   /**
    * @param own the version's rules as they were written
@@ -74,11 +81,20 @@ public final class Compiler {
       this.layout = layout;
     }
 
-    Result<Plan> plan(Analysis made) {
-      return Planner.plan(
-          made,
-          layout,
-          () -> isProbe || (!made.program().equals(written.program()) && isAccepted()));
+    Result<Compiled> plan(Analysis made, LookBack lookBack) {
+      var isRewrittenFurther = new AtomicBoolean();
+      // The planner asks only once the usual rewrites have failed.
+      BooleanSupplier mayRewriteFurther =
+          () -> {
+            isRewrittenFurther.set(
+                isProbe || (!made.program().equals(written.program()) && isAccepted()));
+            return isRewrittenFurther.get();
+          };
+      return Planner.plan(made, layout, mayRewriteFurther)
+          .then(
+              plan ->
+                  Result.of(
+                      new Compiled(made, plan, lookBack, isRewrittenFurther.get()), List.of()));
     }
 
     private boolean isAccepted() {
@@ -125,7 +141,11 @@ public final class Compiler {
             made ->
                 Result.of(
                     RangeEnds.mustBeStated(run.analysis.program())
-                        ? new Compiled(made.analysis, made.plan.withLastValues(), made.lookBack)
+                        ? new Compiled(
+                            made.analysis,
+                            made.plan.withLastValues(),
+                            made.lookBack,
+                            made.mayWaitLonger)
                         : made,
                     List.of()));
   }
@@ -283,14 +303,7 @@ public final class Compiler {
                 .value()
                 .filter(guarded -> thresholds(guarded) == thresholds(whole));
     return new Result<>(analyzed, List.of())
-        .then(
-            analysis ->
-                planning
-                    .plan(analysis)
-                    .then(
-                        plan ->
-                            Result.of(
-                                new Compiled(analysis, plan, restricted.lookBack()), List.of())));
+        .then(analysis -> planning.plan(analysis, restricted.lookBack()));
   }
 
   /**

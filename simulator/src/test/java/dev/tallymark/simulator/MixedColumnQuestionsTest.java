@@ -115,6 +115,43 @@ class MixedColumnQuestionsTest {
     assertThat(verdict(program, Map.of("parcel", "y", "at", 6L))).isEqualTo(Verdict.REFUTED.name());
   }
 
+  /** The probe joins the lookup to the fact of `pack`, and so also waits for that fact's close. */
+  @Test
+  void aRowIsNotRuledOutWhileOnlyTheProbeWaits() {
+    var listed =
+        new QuestionFleet(
+            1,
+            RandomCases.BLINDED_SCHEMA,
+            Map.of("region", List.of(), "quota", List.of(List.of("a", 1L))),
+            2);
+    Deployment program =
+        listed.deploy(
+            "early",
+            """
+            .decl out(parcel: symbol, at: time) .output out
+            out(p, t) :- pack{at: t, item: i, container: p, depot: "d001"},
+                         n = count : { quota(i, j), scan{parcel: p, at: x, weight: j, depot: "d001"}, t - 15 < x, x <= t - 8 },
+                         !{ scan{parcel: p, at: v, weight: 9}, t < v, v <= t + 100 + n }.
+            """,
+            StartPoint.BEGINNING);
+    listed.play(new Fact("pack", "d001", 20, List.of(20L, "a", "b", "d001")));
+    listed.play(new Fact("pack", "d001", 20, List.of(20L, "a", "c", "d001")));
+    listed.play(new Fact("scan", "d001", 22, List.of("c", "d001", 22L, 9L, 1L, "x")));
+    Map<String, Object> waits = Map.of("parcel", "b", "at", 20L);
+    Map<String, Object> fails = Map.of("parcel", "c", "at", 20L);
+
+    listed.closeAll(15, "d000", "d001", "d002");
+    assertThat(verdict(listed, program, waits)).contains("cannot be ruled out");
+    assertThat(verdict(listed, program, fails)).contains("cannot be ruled out");
+
+    listed.closeAll(50, "d000", "d001", "d002");
+    assertThat(verdict(listed, program, waits)).isEqualTo(Verdict.WAITING.name());
+    assertThat(verdict(listed, program, fails)).isEqualTo(Verdict.REFUTED.name());
+
+    listed.closeAll(500, "d000", "d001", "d002");
+    assertThat(verdict(listed, program, waits)).isEqualTo(Verdict.DERIVED.name());
+  }
+
   /** The program's plan never works the count out, since any count passes. A probe does. */
   @Test
   @KnownBug("blinded")
@@ -135,6 +172,10 @@ class MixedColumnQuestionsTest {
   }
 
   private String verdict(Deployment program, Map<String, Object> row) {
+    return verdict(fleet, program, row);
+  }
+
+  private static String verdict(QuestionFleet fleet, Deployment program, Map<String, Object> row) {
     try {
       return fleet.why(program, "out", row).verdict().name();
     } catch (QuestionFailed refused) {

@@ -41,8 +41,12 @@ record Probes(
     this(caller, program, source, facts, hidden, ProgramRangeEnds.of(program, caller.genesis()));
   }
 
-  /** {@code logs} is empty if the probe was ended before it was complete. */
-  record Outcome(ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered) {}
+  /**
+   * @param logs empty if the probe was ended before it was complete
+   * @param mayWaitLonger whether it may lack rows that its rules, as written, would have given
+   */
+  record Outcome(
+      ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered, boolean mayWaitLonger) {}
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
@@ -95,7 +99,7 @@ record Probes(
       }
     }
     run.close();
-    return new Outcome(rows, logs, plan.plan().covered());
+    return new Outcome(rows, logs, plan.plan().covered(), plan.plan().compiled().mayWaitLonger());
   }
 
   static List<Term> rowOf(Tally.Answer answer) {

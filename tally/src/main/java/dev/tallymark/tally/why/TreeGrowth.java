@@ -155,6 +155,8 @@ final class TreeGrowth {
       int shown = bindings.stream().mapToInt(List::size).sum();
       if (task.sample() > 1 && (outcome.logs().isEmpty() || found > shown)) {
         node.markSampled();
+      } else if (task.sample() > 1 && outcome.mayWaitLonger()) {
+        node.markIncomplete();
       }
     } else if (outcome.logs().isEmpty() && found == 0) {
       // Other tasks used up the rows.
@@ -175,6 +177,6 @@ final class TreeGrowth {
   }
 
   private boolean isPartial(Probes.Outcome outcome) {
-    return !outcome.covered().equals(probes.facts());
+    return outcome.mayWaitLonger() || !outcome.covered().equals(probes.facts());
   }
 }

@@ -102,7 +102,10 @@ final class VerdictProbe {
     return candidates.stream().flatMap(one -> one.judge(rows, closes).stream()).toList();
   }
 
-  /** Whether the row is ruled out, whatever ticks the probe has lacked. Call it after judging. */
+  /**
+   * Whether the row is ruled out, whatever ticks or closes the probe has lacked. Call it after
+   * judging.
+   */
   boolean refutesEveryCandidate() {
     return candidates.stream().allMatch(Candidates::areAllRefuted);
   }

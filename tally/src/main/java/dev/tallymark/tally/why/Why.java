@@ -171,15 +171,16 @@ public final class Why {
         DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
         covered = outcome.covered();
         unreachable.addAll(logs.silent());
-        answers = hasSeenAllFacts() ? List.of() : log.find(Long.MAX_VALUE, 1);
+        boolean mayLackRows = outcome.mayWaitLonger() || looseTicks.isPresent();
+        answers = hasSeenAllFacts() && !mayLackRows ? List.of() : log.find(Long.MAX_VALUE, 1);
         if (answers.isEmpty()) {
           if (!probe.canJudgeByTokens(outcome.rows())) {
             outcome.rows().replaceAll(probes.hidden()::disclose);
           }
           var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
           Explanation absent = absent(probe, fates, log.progress(), tree, ticks);
-          if (isRuledOut(absent) && looseTicks.isPresent() && !probe.refutesEveryCandidate()) {
-            throw looseTicks.get();
+          if (isRuledOut(absent) && mayLackRows && !probe.refutesEveryCandidate()) {
+            throw looseTicks.orElseGet(Why::waitsLonger);
           }
           if (isRuledOut(absent) && ticks.leavesOutLaterTicks()) {
             throw tooMany("ticks");
@@ -427,6 +428,14 @@ public final class Why {
   /** Such a row is not to be judged by the facts that happen to be left. */
   private static boolean namesATime(Map<Integer, Term> row) {
     return row.values().stream().anyMatch(value -> value.type() == Type.TIME);
+  }
+
+  private static QuestionFailed waitsLonger() {
+    return new QuestionFailed(
+        QuestionFailed.Kind.REFUSED,
+        "This row is no answer so far, but it cannot be ruled out: to explain this program's lookups"
+            + " of blinded values takes more closes than to run it. It may help to ask again once"
+            + " the depots have closed every stream past the row's facts.");
   }
 
   private static QuestionFailed tooMany(String what) {
