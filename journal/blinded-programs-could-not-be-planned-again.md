@@ -37,7 +37,8 @@ Seeds 2027939 and 10028180 pass. The program of the second was mended by the lim
 
 **What is left.**
 
-- A lookup for the value of a derived relation is still refused if its rule lies beneath another point, or if some rule computes that value or lists it. The point above does not see the fact's clock, and could wait longer than it did.
+- A lookup for the value of a derived relation is still refused if its rule lies beneath another point, or if some rule computes that value or lists it. The point above does not see the fact's clock, and could wait longer than it did. `PlansBesidePredecessorsTest` pins the listed value.
+- `why` is refused if a rule tests such a count over several depots, as a tester of this fix found. The probe asks whether the test fails, which puts the lookup beneath a point. `MixedColumnQuestionsTest` pins it, and we tried no fix.
 - `why` is refused if a count that the program never works out compares a constant with blinded values. `MixedColumnQuestionsTest` pins it.
 - A few random programs with many quotients in their windows, 3 of 885 chains, are too complex to plan beside their predecessors. `PlansBesidePredecessorsTest` pins one, which takes three quarters of a draft's budget alone, and over 64 drafts beside its predecessor, where 16 are allowed.
   In a profile, three quarters of that time went into the lifetimes of tables, which are derived again for each placement that is tried. But the last quarter alone uses up the budget, so it would not help to remember them.

@@ -136,7 +136,7 @@ class MixedColumnQuestionsTest {
             StartPoint.BEGINNING);
     listed.play(new Fact("pack", "d001", 20, List.of(20L, "a", "b", "d001")));
     listed.play(new Fact("pack", "d001", 20, List.of(20L, "a", "c", "d001")));
-    listed.play(new Fact("scan", "d001", 22, List.of("c", "d001", 22L, 9L, 1L, "x")));
+    listed.play(new Fact("scan", "d001", 22, List.of("c", "d001", 22L, 22L, 9L, "x")));
     Map<String, Object> waits = Map.of("parcel", "b", "at", 20L);
     Map<String, Object> fails = Map.of("parcel", "c", "at", 20L);
 
@@ -165,6 +165,25 @@ class MixedColumnQuestionsTest {
             seen(p, t) :- pack{item: p, at: t}, !{ seen(_, u), u < t }.
             .decl out(at: time) .output out
             out(t) :- scan{at: t}, n = count : { move{parcel: p, at: t}, !{ seen(q, t), q != p } }, n >= 0.
+            """,
+            StartPoint.BEGINNING);
+
+    assertThat(verdict(program, Map.of("at", 4L))).isEqualTo(Verdict.NO_CANDIDATE.name());
+  }
+
+  /** The probe asks whether the count fails, which puts its lookup beneath a negation. */
+  @Test
+  @KnownBug("blinded")
+  void aTestedCountMayLookUpABlindedValueOfADerivedRelation() {
+    Deployment program =
+        fleet.deploy(
+            "bagged",
+            """
+            .decl bag(item: symbol, container: symbol, at: time)
+            bag(i, p, t) :- pack{at: t, item: i, container: p, depot: "d001"}.
+            .decl out(parcel: symbol, at: time) .output out
+            out(p, t) :- bag(i, p, t),
+                         count : { quota(i, k), scan{parcel: p, at: u, weight: k}, t < u, u <= t + 8 } >= 3.
             """,
             StartPoint.BEGINNING);
 

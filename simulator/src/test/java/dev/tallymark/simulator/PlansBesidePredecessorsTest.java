@@ -65,6 +65,22 @@ class PlansBesidePredecessorsTest {
     assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();
   }
 
+  /** The value cannot be followed back to a fact, since one rule has it from none. */
+  @Test
+  @KnownBug("blinded")
+  void alsoIfAnotherRuleOfThatRelationListsAValue() {
+    String rules =
+        """
+        .decl bag(item: symbol, container: symbol, at: time)
+        bag(i, p, t) :- pack{at: t, item: i, container: p, depot: "d001"}.
+        bag("a", p, t) :- pack{at: t, container: p, depot: "d001"}.
+        .decl o(p: symbol) .output o
+        o(p) :- bag(i, p, t), n = count : { quota(i, k), scan{parcel: p, at: u, weight: k}, u = t + %d }.
+        """;
+
+    assertThat(refusals(rules.formatted(4), rules.formatted(2), 30)).isEmpty();
+  }
+
   /** The first lookup is joined to the fact, and the second shares a variable with it. */
   @Test
   void aCountMayLookUpTwoBlindedValues() {
