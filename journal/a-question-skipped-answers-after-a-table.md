@@ -13,3 +13,5 @@ The plans that run may not move their start. If facts expire while the question 
 **Test.** `QuestionsAcrossTablesTest`, and a mutant.
 
 **Cost.** Once facts have expired, a question with no `start` plans each period at least twice. It may name a later start than before, and so leaves out right answers that came before the gap. A `start` and a `through` still get those.
+
+**Tried by a tester.** Twelve kinds of reader were asked across three tables, with the expiry before, near and after them, and no stretch of answers was skipped. Long after two tables had expired, 406 random readers got the same answers or refusals as with relations that had never changed.

@@ -21,3 +21,9 @@ A source that was replaced before the program's start never held, and hands over
 
 **What is left.** Such an endless table is left out if it ended before the `since`, or if its rows have expired with the facts of its time. Its open rows follow from facts that are hidden or gone.
 A program that is already running is not planned again for this, so rows that it has passed stay lost.
+
+**Tried by a tester.** No row was lost by 159 random readers and twelve written ones, with starts at and between tables. The written ones were deployed before and after the tables were put, and all tally nodes were killed during the hand-over.
+Three things got worse at commit ab3bef8f. After 120 to 200 tables, a new reader that waits until a scan's `due` took 30 s to plan or was refused, with any `start`. After two tables within one window, rows that the middle one gave before the start came again. And for one window after a table, a reader with a fixed window and no time in its row needed older facts than its own.
+
+**A second reader of the checks** found both changes right in what they newly demand, and found that this commit drops no demand for a row. They are not quite as strict as before. Both accept the rows that come again after two tables.
+`VersionModels` also counts tables of relations that the program does not read, so a first version may give a true row whose only derivation after the start is past that version's end. And where `history.py` meets a replacement with `handover=false` at the program's very start, it no longer demands the rows that this version hands to a later table.
