@@ -196,6 +196,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
 - [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
+- [`why` ruled a row out while its probe waited](why-ruled-a-row-out-while-its-probe-waited.md)
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
@@ -229,6 +230,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
 - [`why` was refused for some rules with ticks](why-was-refused-around-ticks.md)
 - [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
+- [Each start of a tally node planned costly runs again](each-start-planned-costly-runs-again.md)
 - [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
 - [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
 - [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
@@ -313,6 +315,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N5: the answers of one close filled both twins](n5-one-close-filled-the-heap-with-answers.md): held answers lie in pages, and count against the quota.
 - [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
 - [A removal and a write-off waited for each other](a-removal-and-a-write-off-waited-for-each-other.md): a lost node can now be removed in the middle of a move.
+- [A rebuild after a write-off gives other answers](a-rebuild-after-a-write-off-gives-other-answers.md): open. No disk is left that has the earlier ones.
 - [A backup from after a close ahead was taken for an old copy](a-backup-after-a-close-ahead-was-an-old-copy.md): a depot that rests leaves its log as it is.
 - [N8: twins that kept a checkpoint saved no other](n8-twins-that-kept-a-checkpoint-saved-no-other.md): they now keep a copy of it, and go back to that one at a time.
 - [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.
