@@ -20,5 +20,10 @@ Seeds 2000633 and 2028487 pass, but each took about 145 s alone and cold, at a l
 Nothing hangs in them. The longest single planning of each took 30 s, of a version beside its predecessors, within [the budget](w3-a-shorter-window-lost-alerts.md) of up to 40 drafts for a run.
 In 2000633 a tally node that has been removed then spends 47 s more: it is sent only digests, as a depot is, and so plans the new runs for itself.
 
+Seed 2029108 ran out of time in a campaign after the fix, and a replay was stopped after 170 s. Over half of its work was the planning of replacements.
+
+Seed 20000015, which `DrillsTest` runs, once ran out of time on an overloaded machine, and the fix does not end that risk. Its programs have the unmarked plans of the simulator's other planner, which each start of a tally node must examine. That is 28% of its work, and most of the rest is planning too.
+It passes with 33 s of CPU on its own thread, which took 73 s with a cold JVM at a load of about 95. We tried to remember the verdicts with the schema that a node knows. That saved nothing, and was taken out.
+
 A request that needs several such runs can take minutes. It is planned on a worker's thread, and `SlowPlanningTest` shows that other programs' answers do not wait. Other requests for versions at that node can.
 A smaller budget would bring back the refusals of W3, so we left it.

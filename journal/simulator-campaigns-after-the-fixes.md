@@ -37,6 +37,11 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 | bf119a8e | 627650, 2027650, 10027650, 20027650 | 437 | 0 | 1.99 s |
 | 067c9011 | 627800, 2027800, 10027800, 20027800 | 712 | 1 refusal (1), seed 2027939 | 1.79 s |
 | 1fb02115 | 628100, 2028100, 10028100, 20028100 | 674 | 1 refusal (1), seed 10028180 | 1.78 s |
+| 4849cb36, starved at a low priority and stopped after 20 minutes | 628300, 2028300, 10028300, 20028300 | not counted | seed 20028300 ran out of time. It passed in 39 s in the next campaign | not measured |
+| 9e980886 | the same | 1,103 | 0, but seed 2028487 took 116 s (20) | 2.63 s |
+| fcf4a3b6 | 628600, 2028600, 10028600, 20028600 | 1,215 | 0 | 2.32 s |
+| b8b068f8 | 628950, 2028950, 10028950, 20028950 | 942 | 1: seed 2029108 ran out of time (20) | 2.43 s |
+| c12fa609 | 629200, 2029200, 10029200, 20029200 | 334 | 0 | 2.83 s |
 
 1. **The product, open in part.** Rules that are accepted alone could not be planned beside their predecessor or with an end: too complex, or blinded and open values in one column. The replacement, table or deploy gets 422, and nothing changes. See [W3](w3-a-shorter-window-lost-alerts.md).
 2. The simulator drew a late starter without the compiler's budget, and took over two minutes on it.
@@ -57,5 +62,6 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 17. [A name is used again only with half of the open sites](p2-a-name-passed-to-another-program.md), and the only open one was silent. That is a cost of that fix, which the drill now allows.
 18. **The product, fixed:** [machines that went back to before their log was registered acknowledged a fact](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).
 19. **The product, not seen from 4899af06 on:** the guard against the plans of earlier builds suspended a program whose plan is right (seeds 627136, 627231, 2027038, 2027156 and 20027109). By reading, the other planner had left its local work at the depots, and the guard compares its waits only with those of a plan for the shards.
+20. **The product, open in part:** [some runs take long to plan](each-start-planned-costly-runs-again.md#what-is-left). The machine had a load of 50 to 100 on 32 cores. A replay of 2029108 was stopped after 170 s, so its answers have not been judged.
 
-The next unused seeds are 628300, 2028300, 10028300 and 20028300.
+The next unused seeds are 629300, 2029300, 10029300 and 20029300.
