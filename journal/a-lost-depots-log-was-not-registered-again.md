@@ -18,3 +18,5 @@
 
 The same tester saw a question wait for such a depot's next close. The depot is admitted again with a later time, but it was serving already, and only a starting owner closed through that time. So it went on taking facts that final answers had ruled out.
 `Owner.closeAsAdmitted` now does so whenever the catalog changes. `RosterTest.andTakesNoMoreFactsUpToTheTimeAtWhichItJoinsAgain` fails without it. The facts that it took before it heard so are kept, but the answers of the time in between were given without them.
+
+**Tried by a tester.** On real processes, a depot that was admitted again refused a fact from before its new time, which a question had ruled out. While its line was still down it took such a fact, and programs waited for it and gave no false alert.

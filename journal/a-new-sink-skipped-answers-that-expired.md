@@ -13,3 +13,5 @@
 **What it cost.** A new sink reads one page at each tally node. If it reads the oldest answers more slowly than they expire, it now stops. An earlier build cannot read the file's second line.
 
 **Tried by a tester.** The first case and its control now stop the sink, and none of ten new sinks and ten Python subscribers stopped needlessly while answers kept expiring at three nodes. But where older answers had expired, a new sink saves no cursor before its first `progress`. Killed then, and started again after its backlog had expired, it went on with 101 of 301 answers, in both runs. The fix above has since been extended to those cases.
+
+**Tried by a tester.** A sink that was killed before its first `progress` now stops when it finds its answers expired, whether or not any had expired at first. Ten new sinks and ten Python subscribers ran beside steady expiry at three nodes, and none stopped.

@@ -29,3 +29,5 @@ A removal that has released the node from some shards, but cannot end yet, gets 
 **Test.** `LostLeavingTwinTest`, with a mutant, and `LostInAMoveIT`.
 
 **A relative.** A restored site waits for every twin, and no node stands in for one that is leaving. We left that wait, since that twin may have seen more of the log than the others. The site's health names the node, and its removal ends the wait (`RestoredSiteTest`).
+
+**Tried by a tester.** With a site and the node that was being given a shard both destroyed, `remove-node` ended in 27 s and the write-off followed. Both remaining nodes then had the right 60 alerts.

@@ -14,6 +14,8 @@ The seed then took 57 s on the same overloaded machine, with a cold JVM.
 
 **Cost.** A later build that mends a fault of this planner must use another mark, or no longer trust this one.
 
+**Tried by a tester.** As second reader of `OutdatedPlansTest`: its assertions are unchanged, its planted plans are now stored as an earlier build stores them, and the three mutants that name it are caught. By reading, no case there has a marked plan whose run was given an end later. Plans have been marked since 69e61d67, so those of the builds since then are passed over too.
+
 ## What is left
 
 Seeds 2000633 and 2028487 pass, but each took about 145 s alone and cold, at a load of 90 on 32 cores. That would fail a campaign. The second took 116 s in one.

@@ -46,3 +46,5 @@ A node that has heard both depots could in principle know better. But the twin d
 **Cost.** Each recent answer takes 16 more bytes of the same 16 MiB, so fewer are remembered. A copy with an earlier stamp costs a read and a write. Nothing changes on disk or on the wire.
 
 **What is left.** The row still comes again if the other twin is never heard, if its copy has another need, or if it comes after a restart of the node or a few hundred thousand answers later.
+
+**Tried by a tester.** On real processes, a node that had 3,000 rows with late stamps sent none of them again once it had heard the other twin, also after a restart and after they had expired. The build of 08e68a77 sent all of them again. Twelve subscribers that changed nodes under cuts, delays and kills lost no row, and the six that counted got no repeat that a `progress` had covered.

@@ -15,3 +15,5 @@ That tester also showed that the call to a follower had gone to the leader, sinc
 **What it cost.** The source needs the right `DescribeConfigs` on its topics, and stops without it. It makes two more calls a second, and up to two to each broker. A follower that takes over 2 s to reply puts closes off by the grace. It takes about 3 s to notice a silent follower, so a shorter `--allowance` is not protected.
 
 **Tried by a tester.** The first case holds, and with three healthy brokers and a standby the closes stayed 5.1 to 6.3 s behind the clock. But the call that is meant for a follower goes to the leader, which Kafka's client has cached: with Kafka's default session timeout of 9 s, a follower that was paused or killed made 14 to 52 scans late in a run, and the test's timeout of 4 s hides that. A follower that was cut off from its leader alone made over 150 scans late, with a false alert, in both runs. The fix above has since been extended to those cases.
+
+**Tried by a tester.** With three brokers, no scan was late when a follower was cut off from its leader, paused or killed, with one partition or three. Closes stayed 5 to 6.4 s behind the clock under transactions with aborts, 2,500 records a second, about a thousand short-lived producers, and a broker's return.
