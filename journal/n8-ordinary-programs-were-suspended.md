@@ -1,5 +1,7 @@
 # N8: ordinary programs were suspended, or stayed so
 
+**Found by** the review of 08e68a77.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | Programs were suspended for memory while the disk had room | The filters of watched keys could not spill, and a group's filter, with room for four times all programs' keys, was billed to its first member | Large filters lie in the program's pages and have no group. A member pays for the room that it reserves, and the arrangement for the rest. Needs and waiting rows go into pages sooner, and from half of the quota on, pages that were taken early move to the disk | `ArrangedWeightTest`, `EarlyPagesTest` |

@@ -1,74 +1,74 @@
 # Where the known bugs stand
 
-A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run five times on a busy machine, once at each of five commits. The table has four of those runs. Some more fixes followed, and all 141 held again in a sixth run, at cb25f974.
+A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run seven times on a busy machine, once at each of seven commits. The table has five of those runs. All 141 also held at cb25f974. A few more fixes followed the last run, at c12fa609.
 
-| id | state | at 3d495b83 | at 296679a9 | at 1889762b | at a9e5d6fb |
-| --- | --- | --- | --- | --- | --- |
-| W1 | fixed, but for a plan of an earlier build whose facts have expired | 6 held | 6 held | 6 held | 6 held |
-| W2 | fixed | 1 held | 1 held | 1 held | 1 held |
-| W3 | open in part: a row with no time, for which no fix is possible once facts have expired | 1 held | 1 held | 1 held | 1 held |
-| W4 | fixed | 2 held | 2 held | 2 held | 2 held |
-| W5 | fixed | 5 held | 5 held | 5 held | 5 held |
-| W6 | fixed | 1 held | 1 held | 1 held | 1 held |
-| W7 | fixed | 1 held | 1 held | 1 held | 1 held |
-| W8 | fixed | 3 held | 3 held | 3 held | 3 held |
-| W9 | fixed | 7 held | 7 held | 7 held | 7 held |
-| W10 | fixed | 2 held | 2 held | 2 held | 2 held |
-| W11 | open in part, and no fix is possible without a barrier: a live subscriber can see the later version's number | 2 held | 2 held | 2 held | 2 held |
-| W12 | fixed | 3 held | 3 held | 3 held | 3 held |
-| W13 | fixed | 1 held | 1 held | 1 held | 1 held |
-| W14 | fixed | 1 held | 1 held | 1 held | 1 held |
-| W15 | fixed | 4 held | 4 held | 4 held | 4 held |
-| W16 | fixed | 3 held | 3 held | 3 held | 3 held |
-| W17 | fixed | 4 held | 4 held | 4 held | 4 held |
-| W18 | fixed | 2 held | 2 held | 2 held | 2 held |
-| D1 | fixed, but for a site with one empty and one damaged store in a fleet that has lost its catalog too | 2 held | 2 held | 2 held | 2 held |
-| D2 | fixed | 1 held | 1 held | 1 held | 1 held |
-| D3 | fixed | 3 held | 3 held | 3 held | 3 held |
-| D4 | fixed | 2 held | 2 held | 2 held | 2 held |
-| D5 | fixed | 1 held | 1 held | 1 held | 1 held |
-| D6 | fixed | 1 held | 1 held | 1 held | 1 held |
-| D7 | fixed, but for whole machines that are rolled back, where no fix is possible | 2 held | 2 held | 2 held | 2 held |
-| D8 | fixed | 2 held | 2 held | 2 held | 2 held |
-| D9 | fixed | 2 held, 1 broken | 2 held, 1 broken | 3 held | 3 held |
-| D10 | fixed, but for both members moved at once, where no fix is possible | 2 held | 2 held | 2 held | 2 held |
-| D11 | fixed | 3 held | 3 held | 3 held | 3 held |
-| D12 | fixed. An operator is still needed if the facts have expired or a site is written off | none | none | none | none |
-| D13 | fixed | 3 held | 3 held | 3 held | 3 held |
-| D14 | fixed, as far as the catalog has room | 1 held | 1 held | 1 held | 1 held |
-| N1 | fixed | 5 held | 5 held | 5 held | 5 held |
-| N2 | open in part, after three attempts: a silent depot once memory and disk are used up | 2 held | 2 held | 2 held | 2 held |
-| N3 | fixed | 1 held | 1 held | 1 held | 1 held |
-| N4 | fixed | 4 held | 4 held | 4 held | 4 held |
-| N5 | fixed | 3 held | 3 held | 3 held | 3 held |
-| N6 | open in part, after three attempts: ticks under a manual clock keep much state, but suspend nothing | 5 held | 5 held | 5 held | 5 held |
-| N7 | fixed | 1 held | 1 no result | 1 held | 1 held |
-| N8 | fixed. The fix widens what twins forget if both crash as a site is destroyed, which is open | 4 held | 4 held | 4 held | 4 held |
-| N9 | fixed | 1 held | 1 held | 1 held | 1 held |
-| N10 | fixed | 1 held | 1 held | 1 held | 1 held |
-| N11 | fixed | 4 held | 4 held | 4 held | 4 held |
-| N12 | fixed | 3 held | 3 held | 3 held | 3 held |
-| N13 | fixed | 2 held | 2 held | 2 held | 2 held |
-| N14 | open in part, after two attempts: the two round trips before the commit. Its reproduction holds by timing | 1 broken | 1 held | 1 held | 1 held |
-| N15 | fixed from version 2 on. A rolling upgrade from version 1 is refused | 1 held | 1 held | 1 held | 1 held |
-| N16 | fixed | 1 held | 1 held | 1 held | 1 held |
-| N17 | fixed | 2 held | 2 held | 2 held | 2 held |
-| N18 | fixed | 2 held | 2 held | 2 held | 2 held |
-| N19 | fixed | 3 held | 3 held | 3 held | 3 held |
-| N20 | fixed | 3 held | 3 held | 3 held | 3 held |
-| X1 | fixed | 1 held | 1 held | 1 held | 1 held |
-| X2 | fixed | 3 held | 3 held | 3 held | 3 held |
-| X3 | fixed | 1 held | 1 held | 1 held | 1 held |
-| X4 | fixed | 6 held | 6 held | 6 held | 6 held |
-| X5 | fixed | 2 held | 2 held | 2 held | 2 held |
-| X6 | fixed | 2 held | 2 held | 2 held | 2 held |
-| X7 | fixed | 1 held | 1 held | 1 held | 1 held |
-| X8 | open in part: the founding token in a fleet with a manual clock. Other reproductions need that very call to succeed | none | none | none | none |
-| M1 | fixed | 1 held | 1 held | 1 held | 1 held |
-| M2 | [fixed in part](m2-lesser-broken-promises.md) | none | none | none | none |
-| M3 | each suspicion has a verdict, in the entries that begin with `m3-`. Many are by reading alone | none | none | none | none |
-| M4 | [fixed in part](m4-the-simulators-excuses.md). CI runs two of the 33 scenarios of `checks/run.py` | none | none | none | none |
-| M5 | [a cause is fixed](m5-heavy-programs-held-up-light-ones.md). The standstill of two minutes was not reproduced | none | none | none | none |
+| id | state | at 3d495b83 | at 296679a9 | at 1889762b | at a9e5d6fb | at c12fa609 |
+| --- | --- | --- | --- | --- | --- | --- |
+| W1 | fixed, but for a plan of an earlier build whose facts have expired | 6 held | 6 held | 6 held | 6 held | 6 held |
+| W2 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| W3 | open in part: a row with no time, for which no fix is possible once facts have expired | 1 held | 1 held | 1 held | 1 held | 1 held |
+| W4 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| W5 | fixed | 5 held | 5 held | 5 held | 5 held | 5 held |
+| W6 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| W7 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| W8 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| W9 | fixed | 7 held | 7 held | 7 held | 7 held | 7 held |
+| W10 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| W11 | open in part, and no fix is possible without a barrier: a live subscriber can see the later version's number | 2 held | 2 held | 2 held | 2 held | 2 held |
+| W12 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| W13 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| W14 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| W15 | fixed | 4 held | 4 held | 4 held | 4 held | 4 held |
+| W16 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| W17 | fixed | 4 held | 4 held | 4 held | 4 held | 4 held |
+| W18 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D1 | fixed, but for a site with two empty members and no spare to tell, in a fleet that has lost its catalog too | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D2 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| D3 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| D4 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D5 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| D6 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| D7 | fixed, but for whole machines that are rolled back, where no fix is possible | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D8 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D9 | fixed | 2 held, 1 broken | 2 held, 1 broken | 3 held | 3 held | 3 held |
+| D10 | fixed, but for both members moved at once, where no fix is possible | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D11 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| D12 | fixed. An operator is still needed if the facts have expired or a site is written off | none | none | none | none | none |
+| D13 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| D14 | fixed, as far as the catalog has room | 1 held | 1 held | 1 held | 1 held | 1 held |
+| N1 | fixed | 5 held | 5 held | 5 held | 5 held | 5 held |
+| N2 | open in part, after three attempts: a silent depot once memory and disk are used up | 2 held | 2 held | 2 held | 2 held | 2 held |
+| N3 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| N4 | fixed | 4 held | 4 held | 4 held | 4 held | 4 held |
+| N5 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| N6 | open in part, after three attempts: ticks under a manual clock keep much state, but suspend nothing | 5 held | 5 held | 5 held | 5 held | 5 held |
+| N7 | fixed | 1 held | 1 no result | 1 held | 1 held | 1 held |
+| N8 | fixed, and so is [what that fix had caused](n8-twins-that-kept-a-checkpoint-saved-no-other.md) | 4 held | 4 held | 4 held | 4 held | 4 held |
+| N9 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| N10 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| N11 | fixed | 4 held | 4 held | 4 held | 4 held | 4 held |
+| N12 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| N13 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| N14 | open in part, after two attempts: the two round trips before the commit. Its reproduction holds by timing | 1 broken | 1 held | 1 held | 1 held | 1 held |
+| N15 | fixed from version 2 on. A rolling upgrade from version 1 is refused | 1 held | 1 held | 1 held | 1 held | 1 held |
+| N16 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| N17 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| N18 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| N19 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| N20 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| X1 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| X2 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
+| X3 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| X4 | fixed | 6 held | 6 held | 6 held | 6 held | 6 held |
+| X5 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| X6 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
+| X7 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| X8 | open in part: the founding token in a fleet with a manual clock. Other reproductions need that very call to succeed | none | none | none | none | none |
+| M1 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
+| M2 | [fixed in part](m2-lesser-broken-promises.md) | none | none | none | none | none |
+| M3 | each suspicion has a verdict, in the entries that begin with `m3-`. Many are by reading alone | none | none | none | none | none |
+| M4 | [fixed in part](m4-the-simulators-excuses.md). CI runs two of the 33 scenarios of `checks/run.py` | none | none | none | none | none |
+| M5 | [a cause is fixed](m5-heavy-programs-held-up-light-ones.md). The standstill of two minutes was not reproduced | none | none | none | none | none |
 
 At c1800f11, with a load of 60 to 120 on 32 cores, 140 held and N7's showed nothing, as at 296679a9: [D6's fix](d6-one-wrong-year-expired-the-facts-of-others.md) had put each step of expiry off, and no fact expired within its five seconds.
 That is mended, and it has held five times of five since, four of them under such a load.
@@ -82,12 +82,30 @@ and [a backup that passed although it lacked streamed facts](a-backup-can-lack-f
 [twins that erased their states](two-twins-erased-their-states-to-copy-each-other.md) and [a question that was done without its answers](q1-a-question-was-done-without-its-answers.md).
 Those are fixed. [The README](../README.md#known-issues) lists the ones that are open.
 
+## What the testers found
+
+At f5929b0c, four testers who wrote none of the product each attacked a part of it for up to an hour: the core, the clients and connectors, the operator's tools, and every promise. They reported 19 finds on real processes.
+Others then attacked each fix for about half an hour, and reported 17 more. Most of those were cases that a fix had left open, and five were caused by a fix. Each entry says who found its bug, and what a tester tried against its fix.
+
+The worst were [an old disk that erased a restored site's facts](an-old-disk-erased-a-restored-sites-facts.md), [alerts that a `start` lost after a shorter table](w3-a-start-after-a-shorter-table-lost-alerts.md), [a question that skipped answers](a-question-skipped-answers-after-a-table.md), and three ways in which the Kafka source closed over records.
+**New testers have found new bugs every time, so more are likely.** These leads were not followed up:
+
+- Without TLS, a moved node's old machine may pass for the new one if it is given the new `config/`. A damaged `moves.json` may stop a node from starting.
+- After a depot is restored from a backup, the Kafka source probably does not read again what Kafka still has. It still believes another fleet's commits if an earlier build made them.
+- A new sink that is killed within its first 3 s can take itself for new again.
+- A twin that once went back to a kept checkpoint never forgets that, and could be counted too low in a much later write-off.
+- `ReleaseTwin` needs only that another twin is heard, and not that it is good. `Survey.halfHeard` passes if no site is open.
+- `backup` once gave up connecting after 3 s, on an overloaded machine.
+- Halfway through an upgrade, some replacements got 503 for too few depots, although all were up.
+- A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
+
 ## What has not been checked
 
 - **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the fixes that the last attacks led to.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
-- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 24,000 new seeds on many commits, and we want 50,000 on the last. About one in 1,500 of the latest failed, on a refused replacement of a blinded program, which is since fixed in part.
-  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed.
+- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 28,000 new seeds on many commits, and we want 50,000 on the last. One of the latest 3,594 failed, by taking too long to plan.
+  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed, as is `hop`. [The latest runs](checks-from-outside-a-third-time.md) have an entry of their own.
+- **Two failures of the tests have no fix.** On an overloaded machine, seed 20000015 of `DrillsTest` once took over its 120 s; it needs 33 s of CPU. And the JVM of `MutantsTest` once crashed in its compiler, in `PhiNode::Ideal`, which matches the bug JDK-8376104 of the JDK 25.0.3 that we use.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
 
 The last changes to checks have had [a second reader](#second-readings-of-the-last-changes-to-checks). The changes to the promise check's `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.
