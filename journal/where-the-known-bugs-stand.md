@@ -85,7 +85,7 @@ Those are fixed. [The README](../README.md#known-issues) lists the ones that are
 ## What the testers found
 
 At f5929b0c, four testers who wrote none of the product each attacked a part of it for up to an hour: the core, the clients and connectors, the operator's tools, and every promise. They reported 19 finds on real processes.
-Others then attacked each fix for about half an hour, and reported 17 more. Most of those were cases that a fix had left open, and five were caused by a fix. Each entry says who found its bug, and what a tester tried against its fix.
+Others then attacked each fix for about half an hour, and reported 17 more. Most of those were cases that a fix had left open, and at least five were caused by a fix. Each entry says who found its bug, and what a tester tried against its fix.
 
 The worst were [an old disk that erased a restored site's facts](an-old-disk-erased-a-restored-sites-facts.md), [alerts that a `start` lost after a shorter table](w3-a-start-after-a-shorter-table-lost-alerts.md), [a question that skipped answers](a-question-skipped-answers-after-a-table.md), and three ways in which the Kafka source closed over records.
 **New testers have found new bugs every time, so more are likely.** These leads were not followed up:
