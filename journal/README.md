@@ -192,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
 - [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
+- [Many tables barred a reader with a start](many-tables-barred-a-reader-with-a-start.md)
 - [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
 - [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)

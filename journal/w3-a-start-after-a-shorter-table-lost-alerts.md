@@ -17,7 +17,7 @@ A source that was replaced before the program's start never held, and hands over
 
 - For one old window after a table, a new program or question reads the old table's look-back too, and gets 422 if that has expired. While a node of an earlier build runs, such a call must wait for the end of the upgrade.
 - Each deployment and question analyzes every earlier table of the relations that it reads.
-- Where nothing bounds the waits, as with `strlen(r) * 1h`, every earlier table stays in the plan, as it does for a program that has run all along. Too many are refused, and the 422 says so.
+- Where nothing bounds the waits, as with `strlen(r) * 1h`, every earlier table stays in the plan, as it does for a program that has run all along. Too many are refused. A wait until a scan's `due` is such a wait, [unless the row shows that time](many-tables-barred-a-reader-with-a-start.md).
 
 **What is left.** Such an endless table is left out if it ended before the `since`, or if its rows have expired with the facts of its time. Its open rows follow from facts that are hidden or gone.
 A program that is already running is not planned again for this, so rows that it has passed stay lost.

@@ -143,6 +143,19 @@ public final class Boundary {
     return Math.max(last, lastDated());
   }
 
+  /**
+   * After this time the old table hands no row to any later table of the same text. If a row tells
+   * when its waits end, then one that a later table has made final by its beginning waits no longer
+   * under the old one, so only a later fact of an old candidate can still bring it.
+   */
+  public long settledForLaterTables(TableRanges ranges) {
+    long last = settledBy(ranges);
+    return last == Time.FOR_EVER
+            && waitedOn().stream().allMatch(output -> WaitsOfRow.areTheSame(old, next, output))
+        ? Math.max(lastCandidate(), lastDated())
+        : last;
+  }
+
   /** The latest time that these rules can wait for, with no fact or tick after a time. */
   public static long lastWaitOf(Analysis rules, long until, TableRanges ranges) {
     var boundary = new Boundary(rules, rules, until);

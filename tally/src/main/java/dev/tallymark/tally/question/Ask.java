@@ -221,7 +221,8 @@ public final class Ask {
                                 .then(
                                     next ->
                                         Result.of(
-                                            new Boundary(old, next, time).settledBy(ranges),
+                                            new Boundary(old, next, time)
+                                                .settledForLaterTables(ranges),
                                             List.of()))));
     return new Predecessor("", 0, tables, time, settledBy);
   }

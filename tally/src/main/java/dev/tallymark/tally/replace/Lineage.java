@@ -190,7 +190,8 @@ final class Lineage {
       for (String output : legacyAt(place - 1).outputsWithGap()) {
         warnings.add(
             ("`%s`: a row of `%s` does not come if version %d derives it only from facts up to %d,"
-                    + " and version %d only later and from other facts. `ask` finds such rows")
+                    + " and version %d only later and from other facts. `ask` finds such rows"
+                    + " after a new text, but has the same gap at a new table")
                 .formatted(
                     program.name(),
                     output,
@@ -217,7 +218,11 @@ final class Lineage {
         place,
         _ ->
             planner
-                .legacyOf(periods.get(place), periods.get(place + 1).version(), revisions)
+                .legacyOf(
+                    periods.get(place),
+                    periods.get(place + 1).version(),
+                    place < beforeStart,
+                    revisions)
                 .orElse(UNKNOWN));
   }
 }

@@ -216,7 +216,8 @@ final class RunPlanner {
   }
 
   /** Empty if this build cannot analyze the rules. */
-  Optional<Lineage.Legacy> legacyOf(Timeline.Period old, ProgramVersion next, Revisions revisions) {
+  Optional<Lineage.Legacy> legacyOf(
+      Timeline.Period old, ProgramVersion next, boolean isBeforeStart, Revisions revisions) {
     var source = new Source("program", next.source());
     return bounded(
             source,
@@ -230,8 +231,11 @@ final class RunPlanner {
                                     after -> {
                                       var boundary =
                                           new Boundary(before, after, old.tenure().until());
+                                      Boundary.TableRanges ranges = tableBounds.in(revisions);
                                       long settledBy =
-                                          boundary.settledBy(tableBounds.in(revisions));
+                                          isBeforeStart
+                                              ? boundary.settledForLaterTables(ranges)
+                                              : boundary.settledBy(ranges);
                                       return Result.of(
                                           new Lineage.Legacy(settledBy, boundary.withGap()),
                                           List.of());

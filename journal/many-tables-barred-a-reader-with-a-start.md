@@ -1,0 +1,21 @@
+# Many tables barred a reader with a start
+
+**Found by** a tester of the fix for [a start after a shorter table](w3-a-start-after-a-shorter-table-lost-alerts.md), which caused it.
+
+**How it showed.** `hub` had had 130 tables. A rule joined scans with `hub` and waited until each scan's `due`. With any `start`, a question got 422 "too complex to plan", a deployment took 30 s, and the next table a minute.
+
+**Cause.** Nothing bounds a `due`, so every earlier table counted as still waiting, and stayed in the plan.
+
+**Fix.** `WaitsOfRow` shows that a row's own columns say when its waits end: every rule of the output waits until the same terms over those columns, each wait always names a depot, and no relation beneath waits or counts.
+A row is taken over only if the later table had ended those waits when it began. Then they had ended under the old table too. So only a later fact of an old candidate can bring the row, and `Boundary.settledForLaterTables` gives the time of the last such fact.
+Questions use that, and programs do for the tables before their `start`. The versions of a running program hand over as before.
+
+**Tests.** `StartAfterManyTablesTest` and `WaitsOfRowTest`.
+
+**Cost.** If such a program's text is replaced later, the new text takes over from the program's versions, and no longer from the tables before its `start`. That matters only for a row that those versions were not waiting on.
+
+**What is left.** If the row does not show the time, as in `late(p, t)` with a wait until `due`, every earlier table still stays in the plan, and about 120 are refused. A `@KnownBug` test pins that growth.
+We tried the wider rule that a table hands nothing over if no wait's time depends on a table. It loses rows. Two scans of one parcel at one time can have different depots and different `due` times. If the old table lists the depot with the late one, and the new table the other, the row falls between them. `aRowThatDoesNotTellItsWaitIsStillTakenOver` shows that row.
+A fix must compare the tables' rows, or evaluate all the earlier tables in one copy of the rules. Neither was built.
+
+**A wrong sentence.** The warning about a gap said that `ask` finds such rows. That holds after a new text, since a question has only one. At a new table `Ask` uses the same `Boundary` and `Handover` as a program, and has the same gap. The warning and the README now say so.
