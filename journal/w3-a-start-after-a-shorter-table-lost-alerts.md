@@ -21,3 +21,8 @@ A source that was replaced before the program's start never held, and hands over
 
 **What is left.** Such an endless table is left out if it ended before the `since`, or if its rows have expired with the facts of its time. Its open rows follow from facts that are hidden or gone.
 A program that is already running is not planned again for this, so rows that it has passed stay lost.
+
+A tester of this fix found two lesser bugs. Both are open, and `QuestionsAcrossTablesTest` pins each with `@KnownBug`.
+
+- After two tables within one window, a row that the table in between gave before the start comes again. `Handover` joins the first table's open rows with what the last had made final, and does not subtract those of the tables in between. That would take a negation over one more copy of the rules for each pair of tables, and a mistake in it would lose rows, so it was not built. The simulator and the promise check accept such rows.
+- A reader with a fixed window and no time in its row reads the window before the table, and is refused if that has expired. A fixed window does not make this needless: the old table may be waiting on one scan of a parcel, while the new one has made the row final from an earlier scan at another depot. Only the tables' rows could show that this cannot happen, and the planner does not compare them.

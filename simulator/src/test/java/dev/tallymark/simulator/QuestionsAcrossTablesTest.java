@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -116,6 +117,39 @@ class QuestionsAcrossTablesTest {
             parcelsOf(
                 fleet.start(MISSING, Optional.of(StartPoint.at(134 * HOUR)), OptionalLong.empty())))
         .containsAll(hours(115, 125));
+  }
+
+  @Test
+  @KnownBug("the rows from before the start")
+  void aRowThatATableInBetweenGaveBeforeTheStartDoesNotComeAgain() {
+    putPatience(5, 130);
+    putPatience(3, 135);
+    scanEveryHour(100, 160);
+
+    Ask ask = fleet.start(MISSING, Optional.of(StartPoint.at(138 * HOUR)), OptionalLong.empty());
+
+    assertThat(parcelsOf(ask))
+        .as("the rows from before the start")
+        .doesNotContainAnyElementsOf(hours(126, 130));
+  }
+
+  /** Both tables give the rule the same bindings, so no row can fall between them. */
+  @Test
+  @KnownBug("the look-back of a fixed window")
+  void aTableThatChangesNoRowAddsNothingToTheLookBack() {
+    putPatience(1, 130);
+    scanEveryHour(100, 160);
+    expireThrough(120);
+    String lost =
+        MISSING.replace(", at: time", "").replace("o(p, t)", "o(p)").replace("t + w", "t + 20h");
+
+    assertThatCode(
+            () ->
+                fleet.finish(
+                    fleet.start(
+                        lost, Optional.of(StartPoint.at(141 * HOUR)), OptionalLong.empty())))
+        .as("the look-back of a fixed window")
+        .doesNotThrowAnyException();
   }
 
   private Ask start(String source) {
