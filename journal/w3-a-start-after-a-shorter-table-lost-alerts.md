@@ -17,7 +17,7 @@ A source that was replaced before the program's start never held, and hands over
 
 - For one old window after a table, a new program or question reads the old table's look-back too, and gets 422 if that has expired. While a node of an earlier build runs, such a call must wait for the end of the upgrade.
 - Each deployment and question analyzes every earlier table of the relations that it reads.
-- Where nothing bounds the waits, as with `strlen(r) * 1h`, every earlier table stays in the plan, as it does for a program that has run all along. Too many are refused, and the 422 says so.
+- Where nothing bounds the waits, as with `strlen(r) * 1h`, every earlier table stays in the plan, as it does for a program that has run all along. Too many are refused. A wait until a scan's `due` is such a wait, [unless the row shows that time](many-tables-barred-a-reader-with-a-start.md).
 
 **What is left.** Such an endless table is left out if it ended before the `since`, or if its rows have expired with the facts of its time. Its open rows follow from facts that are hidden or gone.
 A program that is already running is not planned again for this, so rows that it has passed stay lost.
@@ -27,3 +27,8 @@ Three things got worse at commit ab3bef8f. After 120 to 200 tables, a new reader
 
 **A second reader of the checks** found both changes right in what they newly demand, and found that this commit drops no demand for a row. They are not quite as strict as before. Both accept the rows that come again after two tables.
 `VersionModels` also counts tables of relations that the program does not read, so a first version may give a true row whose only derivation after the start is past that version's end. And where `history.py` meets a replacement with `handover=false` at the program's very start, it no longer demands the rows that this version hands to a later table.
+
+The first of the tester's three finds has [its own entry](many-tables-barred-a-reader-with-a-start.md). The other two are open, and `QuestionsAcrossTablesTest` pins each with `@KnownBug`.
+
+- After two tables within one window, a row that the table in between gave before the start comes again. `Handover` joins the first table's open rows with what the last had made final, and does not subtract those of the tables in between. That would take a negation over one more copy of the rules for each pair of tables, and a mistake in it would lose rows, so it was not built. The simulator and the promise check accept such rows.
+- A reader with a fixed window and no time in its row reads the window before the table, and is refused if that has expired. A fixed window does not make this needless: the old table may be waiting on one scan of a parcel, while the new one has made the row final from an earlier scan at another depot. Only the tables' rows could show that this cannot happen, and the planner does not compare them.
