@@ -20,3 +20,5 @@ Otherwise it goes on at the other nodes for up to 10 s, and then `export` exits 
 **The second fix.** Every page says how many answers its node has had (`node_answers`). A reading is whole only if it ends at a node with as many as any that had more to give. The test is `NodeThatIsBehindIT.itSaysSoIfNoNodeHasStreamedAsManyAsTheFirst`. It costs a third member, and a needless warning if the first node is lost and those that are left have shorter logs for another reason, such as having begun after answers expired.
 
 **Still open.** A count does not show which answers a node has. If the first node is lost, and the next has as many but lacks some that streamed ahead of progress, those are missing with no warning. `NodeThatIsBehindIT.itSaysSoIfTheNodeThatIsLeftHasAsManyAnswersButOthers` shows it. A page would have to name those answers, or every such loss would have to warn. Neither was tried. Nodes of an earlier build send none of the three members.
+
+**Tried by a tester.** With the second fix, the case of 11,000 of 12,000 answers was run again on separate processes: `export` exited with 5, and Python warned. The case with a paused third node was not run again.

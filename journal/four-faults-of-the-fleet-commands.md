@@ -17,3 +17,5 @@
 
 **Tried by a tester.** The script that showed the four faults now passes, and the documented uses of `add-*`, `move-node`, `move-shard`, `rebalance` and `remove-node` went through, also with an analyst's, a depot's or an unknown token in the environment. `up --data` was interrupted at seven points, and a whole store was always left. But if it was killed between its two renames, the next `up` refused until one of two equal stores was moved aside, and a later kill left `restore-under-way` in the old place.
 Now it finishes the move if the two stores are equal byte for byte, which costs a reading of both, and it deletes what was left. The test is `BackupIT.anUpThatWasKilledLateInTheMoveOfAStoreRunsAgain`.
+
+**Tried by a tester.** With that change, `up --data` was interrupted at the same seven points. Each time the next `up` finished the move, with an equal store and nothing left behind, and a node that started on one of them served all 5,000 facts.

@@ -15,3 +15,5 @@
 **Test.** `MixedColumnQuestionsTest.aRowIsNotRuledOutWhileOnlyTheProbeWaits`.
 
 **Cost.** For those programs, a row that is neither seen to wait nor refuted in each candidate gets 422. That mostly ends when the candidate's facts are closed. It lasts if a candidate's fate rests on private values, or on a relation that the probe does not unfold.
+
+**Tried by a tester.** On separate processes, the row that had been called `no candidate` got 422 and then became an answer, both with one stream closed and with all closed before the fact. No new shapes were tried.
