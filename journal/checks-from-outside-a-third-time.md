@@ -75,3 +75,26 @@ Without a retention it again begins at least 10 s before the last fault ends. `c
 **A hand-over's need** is right, and stays. Both versions derive such a row, it is owed by the hand-over's time, and the need must still equal that of one derivation.
 In `unusual` with seed 906 it widens what is accepted for 2 of 17,384 answers. Four forgeries of the one that relies on it, with a later or an earlier time and a depot more or fewer, were each caught.
 As before the change, a hand-over's need is also accepted from a version with `handover=false`. Questions still take it only if they have no derivation of their own, which errs on the strict side.
+
+## After the last fixes
+
+Someone else who wrote none of the product ran the check again, unchanged, with five fleets at a time and a load of 27 to 200. No run was stopped or repeated. No fact was lost, and no answer was false.
+
+| build | scenario and seed | result |
+| --- | --- | --- |
+| 3334237f | `restores` 950, `write-off` 951, `roster` 952, `disks` 954, `unusual` 955, `wall` 956, `upgrade` from 08e68a77 957, `secure` 958, `clocks` 959, `limits` 960, `history` 961, `memory` 962, `dates` 963, `unusual-expiry` 964, `races-disks` 965 | no finding |
+| 3334237f | `moves` 953 | **failed:** a tally node was not `whole` within 90 s (H1, H3, H5) |
+| 3334237f | `moves` 980, with only `tally_moved` for 70 s, and each look at health logged, to trace that | no finding |
+| 814ee209 | `versions` 971, `retention` 972, `connectors` 973, `races` 974 | no finding |
+| 814ee209 | `versions` 975, with the check as first written for 08e68a77 | no finding |
+| 814ee209 | `retention` 976 and `wall` 977, with that first check | **failed:** 62 and 99 answers from a version that began after their time (B2, V1, V5) |
+
+**The slow healing is the product's, and is open.** After another tally node's `move-node`, at a load of 190, a twin still said `"whole": false` after 90 s, and its shard's move ended 100 s after the copy. `progress` kept up with the closes, and the fleet then healed by itself.
+Programs were added, replaced, resumed or moved between lanes about once a second meanwhile. With seed 980, at a load of 70 to 80, a moved node took 18 and 40 s to be `whole`, after copies of about a second.
+The likely cause was found by reading, and is not proven: a twin counts as a copy only after a checkpoint that begins while it has caught up. One begins every 10 s at best, and each new run of a program clears `caughtUp`.
+
+**The first check knows no hand-overs.** All 161 answers are true of the version that they bear, and lie at most 8 s, the longest wait, before its start. Two were traced by hand: the old rules were still waiting on them, and the new ones make them final earlier.
+The present check expects such rows, but cannot read the first one's records.
+
+Every promise was exercised in some run. On 814ee209 these were not: A14, B9, C5, F10, F11, F13 to F16, G5, G6, H4, H7 to H10, L2, P10, Q4, and S4 to S10.
+`races-wall`, `no-handover`, `disks-expiry`, `roster-expiry`, `unusual-dates`, `large` and the self-test were not run.
