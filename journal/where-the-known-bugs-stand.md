@@ -99,13 +99,15 @@ The worst were [an old disk that erased a restored site's facts](an-old-disk-era
 - Halfway through an upgrade, some replacements got 503 for too few depots, although all were up.
 - A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
 
+A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. That is not mended yet.
+
 ## What has not been checked
 
 - **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the fixes that the last attacks led to.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
 - **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 28,000 new seeds on many commits, and we want 50,000 on the last. One of the latest 3,594 failed, by taking too long to plan.
   [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed, as is `hop`. [The latest runs](checks-from-outside-a-third-time.md) have an entry of their own.
-- **Two failures of the tests have no fix.** On an overloaded machine, seed 20000015 of `DrillsTest` once took over its 120 s; it needs 33 s of CPU. And the JVM of `MutantsTest` once crashed in its compiler, in `PhiNode::Ideal`, which matches the bug JDK-8376104 of the JDK 25.0.3 that we use.
+- **Three failures of the tests have no fix.** At a load of 190 on 32 cores, `RunawayIT` once waited over its 120 s for `ticks` to be suspended. Under less load those suspensions took 47 s at f5929b0c and 48 s after the later fixes. On an overloaded machine, seed 20000015 of `DrillsTest` once took over its 120 s; it needs 33 s of CPU. And the JVM of `MutantsTest` once crashed in its compiler, in `PhiNode::Ideal`, which matches the bug JDK-8376104 of the JDK 25.0.3 that we use.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
 
 The last changes to checks have had [a second reader](#second-readings-of-the-last-changes-to-checks). The changes to the promise check's `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.
