@@ -9,9 +9,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +35,23 @@ final class Delivery {
   private final DepotClient depot;
   private final DepotClient.Late policy;
   private final Optional<Outlet> rejects;
+  private final Predicate<ConsumerRecord<?, ?>> isReadAgain;
+
+  /** The rejects since the last commit, to which the source goes back if the depot is away. */
+  private final Set<String> setAside = new HashSet<>();
+
+  private long passedOver;
   private long latestMark = Long.MIN_VALUE;
   private long stored;
   private long late;
   private long rejected;
 
-  Delivery(DepotClient depot, DepotClient.Late policy, Optional<Outlet> rejects) {
+  Delivery(
+      DepotClient depot,
+      DepotClient.Late policy,
+      Optional<Outlet> rejects,
+      Predicate<ConsumerRecord<?, ?>> isReadAgain) {
+    this.isReadAgain = isReadAgain;
     this.depot = depot;
     this.policy = policy;
     this.rejects = rejects;
@@ -71,6 +85,16 @@ final class Delivery {
   /** Safe once the next {@link #deliver} has returned. */
   void reject(ConsumerRecord<byte[], byte[]> record, String why) {
     String origin = record.topic() + "/" + record.partition() + "/" + record.offset();
+    if (isReadAgain.test(record)) {
+      // The earlier build has set it aside, or it was stored and has expired since.
+      if (passedOver++ == 0) {
+        LOG.warn("passing over {} and any like it that an earlier build had read: {}", origin, why);
+      }
+      return;
+    }
+    if (!setAside.add(origin + "/" + record.leaderEpoch())) {
+      return;
+    }
     rejects
         .orElseThrow(
             () ->
@@ -103,13 +127,9 @@ final class Delivery {
     return false;
   }
 
-  void close(long through, List<String> streams) throws InterruptedException {
-    var _ =
-        insist(
-            () -> {
-              depot.closeThrough(through, streams.toArray(String[]::new));
-              return through;
-            });
+  /** The source will not come back to the records so far, unless the depot loses them. */
+  void committed() {
+    setAside.clear();
   }
 
   static <T> T insist(Call<T> call) throws InterruptedException {
@@ -126,6 +146,12 @@ final class Delivery {
 
   @Override
   public String toString() {
-    return stored + " facts acknowledged, " + late + " kept as late, " + rejected + " rejected";
+    return stored
+        + " facts acknowledged, "
+        + late
+        + " kept as late, "
+        + rejected
+        + " rejected"
+        + (passedOver > 0 ? ", " + passedOver + " that an earlier build had read passed over" : "");
   }
 }

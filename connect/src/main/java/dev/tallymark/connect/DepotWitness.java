@@ -28,8 +28,17 @@ final class DepotWitness {
     this.group = group;
   }
 
+  String nameOf(String topic) {
+    return group + "/" + topic;
+  }
+
+  /** Whether the depot's build keeps what a source tells it, once a signature has been made. */
+  boolean keepsNotes() {
+    return keepsSignature;
+  }
+
   Optional<String> read(String topic) throws InterruptedException {
-    return insist(() -> depot.sourceId(group + "/" + topic));
+    return insist(() -> depot.sourceId(nameOf(topic)));
   }
 
   void write(String topic, Uuid id) throws InterruptedException {
@@ -38,7 +47,7 @@ final class DepotWitness {
       var _ =
           insist(
               () -> {
-                depot.noteSource(group + "/" + topic, id.toString());
+                depot.noteSource(nameOf(topic), id.toString());
                 return Optional.empty();
               });
     }

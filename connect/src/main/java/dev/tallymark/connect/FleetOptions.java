@@ -52,14 +52,31 @@ final class FleetOptions {
 
   DepotClient depot(String name) throws IOException {
     JsonNode file = file();
-    List<JsonNode> nodes =
-        file.path("nodes")
-            .valueStream()
-            .filter(node -> node.path("depot").asString("").equals(name))
-            .toList();
-    Optional<String> own =
-        nodes.stream().findFirst().flatMap(node -> node.path("token").stringValueOpt());
-    return new DepotClient(urls(nodes, "depot " + name), token(own), PATIENCE, trust(file));
+    List<JsonNode> nodes = nodesOf(file, name);
+    return new DepotClient(urls(nodes, "depot " + name), depotToken(nodes), PATIENCE, trust(file));
+  }
+
+  /** One client for each of a depot's nodes, which makes one attempt at a call. */
+  List<DepotClient> depotNodes(String name) throws IOException {
+    JsonNode file = file();
+    List<JsonNode> nodes = nodesOf(file, name);
+    String token = depotToken(nodes);
+    Trust trust = trust(file);
+    var once = new Patience(PATIENCE.attempt(), Duration.ZERO, PATIENCE.silence());
+    return urls(nodes, "depot " + name).stream()
+        .map(url -> new DepotClient(List.of(url), token, once, trust))
+        .toList();
+  }
+
+  private static List<JsonNode> nodesOf(JsonNode file, String depot) {
+    return file.path("nodes")
+        .valueStream()
+        .filter(node -> node.path("depot").asString("").equals(depot))
+        .toList();
+  }
+
+  private String depotToken(List<JsonNode> nodes) throws IOException {
+    return token(nodes.stream().findFirst().flatMap(node -> node.path("token").stringValueOpt()));
   }
 
   TallyClient tallies() throws IOException {

@@ -4,12 +4,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.LogContext;
+import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,10 +38,31 @@ final class KafkaOptions {
   private @Nullable Path file;
 
   Admin admin() throws IOException {
+    return Admin.create(adminSettings());
+  }
+
+  /** Connections to single brokers, with the admin client's TLS, SASL and timeouts. */
+  KafkaClient network() throws IOException {
+    var config = new AdminClientConfig(adminSettings());
+    return ClientUtils.createNetworkClient(
+        config,
+        config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+        new Metrics(),
+        "tallymark",
+        new LogContext(),
+        new ApiVersions(),
+        Time.SYSTEM,
+        /* maxInFlightRequestsPerConnection= */ 1,
+        config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
+        new ManualMetadataUpdater(),
+        new DefaultHostResolver());
+  }
+
+  private Properties adminSettings() throws IOException {
     Properties settings = settings();
     settings.putIfAbsent("request.timeout.ms", "5000");
     settings.putIfAbsent("default.api.timeout.ms", "5000");
-    return Admin.create(settings);
+    return settings;
   }
 
   KafkaConsumer<byte[], byte[]> consumer(String group) throws IOException {

@@ -56,7 +56,13 @@ final class KafkaSource {
    *     is left out
    */
   private record Survey(
-      Instant at, long atNanos, Map<TopicPartition, Long> ends, long leastMark, boolean calm) {}
+      Instant at, long atNanos, Map<TopicPartition, Long> ends, long leastMark, boolean calm) {
+    /** A new leader may lack records that the old one had not yet passed on. */
+    boolean liesBeyond(Map<TopicPartition, Long> later) {
+      return ends.entrySet().stream()
+          .anyMatch(end -> end.getValue() > later.getOrDefault(end.getKey(), Long.MAX_VALUE));
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
@@ -71,6 +77,7 @@ final class KafkaSource {
 
   private final Partitions partitions;
   private final Delivery delivery;
+  private final DepotWatch watch;
   private final Terms terms;
   private final Grace grace;
   private @Nullable Survey survey;
@@ -81,7 +88,8 @@ final class KafkaSource {
   private long reportAt = System.nanoTime();
   private long roundAt = reportAt - ROUND_NANOS;
 
-  KafkaSource(Partitions partitions, Delivery delivery, Terms terms) {
+  KafkaSource(Partitions partitions, Delivery delivery, DepotWatch watch, Terms terms) {
+    this.watch = watch;
     this.partitions = partitions;
     this.delivery = delivery;
     this.terms = terms;
@@ -90,6 +98,7 @@ final class KafkaSource {
 
   void run() throws IOException, InterruptedException {
     Thread.ofPlatform().daemon().start(this::watchKafka);
+    watch.start();
     while (true) {
       try {
         step();
@@ -127,6 +136,13 @@ final class KafkaSource {
   }
 
   private void step() throws IOException, InterruptedException {
+    if (watch.hadBreak()) {
+      watch.beginAgain();
+      partitions.beginAgain();
+      assigned = false;
+      survey = null;
+      closed = Long.MIN_VALUE;
+    }
     if (!assigned || System.nanoTime() - roundAt >= ROUND_NANOS) {
       round();
     }
@@ -153,10 +169,12 @@ final class KafkaSource {
     }
     grace.heard();
     // Under a backlog, the earlier survey is the one that can be reached.
-    if (survey == null) {
+    if (survey == null || survey.liesBeyond(ends)) {
       survey = new Survey(at, roundAt, ends, partitions.leastMark(), grace.wasOverAt(roundAt));
     }
-    partitions.commit();
+    if (partitions.commit()) {
+      delivery.committed();
+    }
     if (roundAt - reportAt >= REPORT_NANOS) {
       reportAt = roundAt;
       LOG.info(
@@ -212,8 +230,9 @@ final class KafkaSource {
     if (through > closed) {
       // A topic that was made again since the survey may have outgrown its ends already.
       var _ = partitions.requireSameTopics();
-      delivery.close(through, terms.closing);
-      closed = through;
+      if (watch.attempt(node -> node.closeThrough(through, terms.closing.toArray(String[]::new)))) {
+        closed = through;
+      }
     }
   }
 }

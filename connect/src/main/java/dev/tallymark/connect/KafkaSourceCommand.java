@@ -119,27 +119,32 @@ final class KafkaSourceCommand implements Callable<Integer> {
     if (closes != KafkaSource.Closes.NONE) {
       Thread.ofPlatform().daemon().start(() -> watchNodes(client));
     }
-    var delivery =
-        new Delivery(
-            client,
-            late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
-            rejects == null
-                ? Optional.empty()
-                : Optional.of(new Outlet(kafka.producer(), rejects)));
     Admin admin = kafka.admin();
     String reader = Objects.requireNonNullElse(group, "tallymark-" + depot);
+    var watch = new DepotWatch(fleet.depotNodes(depot));
     var partitions =
         new Partitions(
             admin,
             kafka.consumer(reader),
             new TopicIds(kafka, admin, reader),
             new DepotWitness(client, reader),
+            watch,
             new TopicSettings(kafka.admin(), List.copyOf(streams.keySet())),
+            kafka,
             List.copyOf(streams.keySet()));
+    var delivery =
+        new Delivery(
+            client,
+            late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
+            rejects == null ? Optional.empty() : Optional.of(new Outlet(kafka.producer(), rejects)),
+            partitions::isReadAgain);
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
     new KafkaSource(
-            partitions, delivery, new KafkaSource.Terms(streams, closes, closing, allowance, grace))
+            partitions,
+            delivery,
+            watch,
+            new KafkaSource.Terms(streams, closes, closing, allowance, grace))
         .run();
     return 0;
   }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -25,13 +26,17 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every partition of some topics, read by this one process: a close speaks for them all, so they
  * cannot be shared out. The group only keeps the offsets, and with each the partition's last mark.
  */
 final class Partitions {
+  private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
   /**
@@ -46,10 +51,21 @@ final class Partitions {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final TopicIds earlier;
   private final DepotWitness witness;
+  private final DepotOffsets atDepot;
   private final List<String> topics;
   private final TopicSettings settings;
+  private final LeaderLogs surveyedLogs;
+
+  // These two belong to the thread that probes.
+  private final LeaderLogs probedLogs;
+  private Map<TopicPartition, Long> writtenAtLastProbe = Map.of();
+
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Map<TopicPartition, Long> marks = new HashMap<>();
+
+  // See CommitMetadata for these two.
+  private final Map<TopicPartition, Long> needed = new HashMap<>();
+  private final Map<TopicPartition, Long> readAgainUntil = new HashMap<>();
 
   /**
    * The leader's epoch of the last record read. By it, Kafka can tell that a log has been cut back.
@@ -66,9 +82,15 @@ final class Partitions {
       KafkaConsumer<byte[], byte[]> consumer,
       TopicIds earlier,
       DepotWitness witness,
+      DepotWatch watch,
       TopicSettings settings,
-      List<String> topics) {
+      KafkaOptions kafka,
+      List<String> topics)
+      throws IOException {
+    surveyedLogs = new LeaderLogs(kafka.network());
+    probedLogs = new LeaderLogs(kafka.network());
     this.witness = witness;
+    atDepot = new DepotOffsets(witness, watch, ids);
     this.earlier = earlier;
     this.admin = admin;
     this.consumer = consumer;
@@ -77,13 +99,14 @@ final class Partitions {
   }
 
   /**
-   * Where each partition ends now, new ones too. That is past open transactions, which the
-   * consumer's own idea of the end is not.
+   * Where each partition ends now, new ones too. That is past open transactions, and past records
+   * that a follower has yet to copy, which the consumer's own idea of the end is not.
    */
   Map<TopicPartition, Long> survey() throws IOException, InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
     witness.renew();
-    for (TopicDescription topic : requireSameTopics()) {
+    Collection<TopicDescription> described = requireSameTopics();
+    for (TopicDescription topic : described) {
       topic
           .partitions()
           .forEach(
@@ -107,6 +130,7 @@ final class Partitions {
                 leaderEpochs.put(partition, end.leaderEpoch());
               }
             });
+    surveyedLogs.ends(described).forEach((partition, end) -> ends.merge(partition, end, Math::max));
     return ends;
   }
 
@@ -134,7 +158,7 @@ final class Partitions {
     // A standby may meanwhile write the id to Kafka, then to the depot, and then commit. So these
     // are read in the opposite order.
     OffsetAndMetadata offset = consumer.committed(Set.of(first)).get(first);
-    Optional<String> atDepot = witness.read(topic.name());
+    Optional<String> idAtDepot = witness.read(topic.name());
     // A source always commits a mark, and a reset has none.
     boolean reset = offset != null && offset.metadata().isEmpty();
     try {
@@ -142,12 +166,12 @@ final class Partitions {
       Optional<Uuid> inKafka = earlier.read(topic.name());
       String id = topic.topicId().toString();
       boolean another =
-          Stream.concat(inKafka.map(Uuid::toString).stream(), atDepot.stream())
+          Stream.concat(inKafka.map(Uuid::toString).stream(), idAtDepot.stream())
               .anyMatch(known -> !known.equals(id));
       if (another && !reset) {
         throw madeAgain(topic.name());
       }
-      if (atDepot.isPresent() && inKafka.isEmpty() && offset == null) {
+      if (idAtDepot.isPresent() && inKafka.isEmpty() && offset == null) {
         throw new Stop(
             "Kafka has lost what it knew of this source, so records of %s may be lost too. To go on without them, reset the group's offsets to the earliest."
                 .formatted(topic.name()));
@@ -164,7 +188,8 @@ final class Partitions {
   }
 
   /**
-   * Returns if every partition's leader replies, and can take records. From a thread of its own.
+   * Returns if every partition's leader replies, and can take records: its followers have copied
+   * all that it had at the last call. From a thread of its own, about once a second.
    */
   void probe() throws InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
@@ -172,8 +197,15 @@ final class Partitions {
     if (asked.isEmpty()) {
       throw new KafkaException("no partition is known yet");
     }
-    var _ = await(admin.listOffsets(asked).all());
-    settings.requireWritable();
+    var readable = await(admin.listOffsets(asked).all());
+    Map<TopicPartition, Long> written = writtenAtLastProbe;
+    writtenAtLastProbe = probedLogs.ends(settings.requireWritable());
+    readable.forEach(
+        (partition, end) -> {
+          if (end.offset() < written.getOrDefault(partition, 0L)) {
+            throw new NotEnoughReplicasException("a replica of " + partition + " is behind");
+          }
+        });
   }
 
   private static Stop madeAgain(String topic) {
@@ -189,28 +221,84 @@ final class Partitions {
       return;
     }
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(fresh);
+    // A standby writes to the depot and then commits, so these are read in the opposite order.
+    atDepot.refresh(fresh);
     fresh.forEach(partition -> marks.put(partition, Long.MIN_VALUE));
     consumer.assign(marks.keySet());
     known = Set.copyOf(marks.keySet());
+    if (!DepotOffsets.hasRoomFor(known)) {
+      LOG.warn(
+          "the depot cannot keep the offsets of so many partitions, so reset them to the earliest if it is ever restored from a backup");
+    }
     for (TopicPartition partition : fresh) {
       if (saved.get(partition) instanceof OffsetAndMetadata offset) {
         if (MADE_AGAIN.equals(offset.metadata())) {
           throw madeAgain(partition.topic());
         }
-        String[] markAndSignature = offset.metadata().split(" ", 2);
-        if (markAndSignature.length > 1 && !witness.adoptSignature(markAndSignature[1])) {
-          throw new Stop(
-              "The group's offsets of %s were committed for another fleet or depot, so this depot may lack the records before them. Give each source its own --group. If the other is gone for good, reset the group's offsets to the earliest."
-                  .formatted(partition.topic()));
-        }
-        consumer.seek(partition, offset);
-        readEpochs.put(partition, offset.leaderEpoch());
-        time(markAndSignature[0]).ifPresent(mark -> mark(partition, mark));
+        resume(partition, offset);
       } else {
         // Not the earliest that is left: Kafka may have deleted records, and forgotten the group.
-        consumer.seek(partition, 0);
+        seek(partition, new OffsetAndMetadata(0));
+        atDepot.forget(partition);
       }
     }
+  }
+
+  /** Goes on from a commit, or from further back if the depot may lack records before it. */
+  private void resume(TopicPartition partition, OffsetAndMetadata offset)
+      throws InterruptedException {
+    var commit = CommitMetadata.parse(offset.metadata());
+    if (commit.signature().isPresent() && !witness.adoptSignature(commit.signature().get())) {
+      throw new Stop(
+          "The group's offsets of %s were committed for another fleet or depot, so this depot may lack the records before them. Give each source its own --group. If the other is gone for good, or this depot was restored from a backup, reset the group's offsets to the earliest."
+              .formatted(partition.topic()));
+    }
+    boolean anonymous = commit.isAnonymous();
+    readAgainUntil.put(partition, anonymous ? offset.offset() : commit.readAgainUntil());
+    OffsetAndMetadata held = atDepot.of(partition);
+    if (held.offset() < (anonymous ? offset.offset() : commit.needed().orElse(0))) {
+      LOG.warn(
+          "reading {} again from {} to {}, since {}",
+          partition,
+          held.offset(),
+          offset.offset(),
+          anonymous
+              ? "an earlier build did not say for which depot it read those records"
+              : "the depot may have lost those records");
+      seek(partition, held);
+      needed.put(partition, held.offset());
+      return;
+    }
+    seek(partition, offset);
+    commit.mark().ifPresent(mark -> mark(partition, mark));
+    needed.put(partition, commit.needed().orElse(offset.offset()));
+    if (commit.needed().isEmpty()) {
+      atDepot.forget(partition);
+    }
+  }
+
+  private void seek(TopicPartition partition, OffsetAndMetadata offset) {
+    consumer.seek(partition, offset);
+    readEpochs.put(partition, offset.leaderEpoch());
+  }
+
+  /**
+   * The depot has been away, and may have been restored. The next survey takes up the last commit,
+   * as after a start.
+   */
+  void beginAgain() {
+    if (witness.keepsNotes()) {
+      marks.clear();
+      needed.clear();
+      readAgainUntil.clear();
+      committed = Map.of();
+    }
+  }
+
+  /** Whether an earlier build had read past this record, for this depot or for another. */
+  boolean isReadAgain(ConsumerRecord<?, ?> record) {
+    var partition = new TopicPartition(record.topic(), record.partition());
+    return record.offset() < readAgainUntil.getOrDefault(partition, 0L);
   }
 
   ConsumerRecords<byte[], byte[]> poll() throws IOException, InterruptedException {
@@ -224,20 +312,43 @@ final class Partitions {
       records
           .nextOffsets()
           .forEach((partition, next) -> readEpochs.put(partition, next.leaderEpoch()));
+      for (var record : records) {
+        if (record.headers().lastHeader(KafkaSource.MARK) == null) {
+          needed.put(new TopicPartition(record.topic(), record.partition()), record.offset() + 1);
+        }
+      }
       return records;
     } catch (LogTruncationException e) {
       throw e;
     } catch (OffsetOutOfRangeException e) {
       var _ = survey(); // It stops in its own way if the topic is another.
-      throw gone(e);
+      skipWhatAnEarlierBuildHadRead(e);
+      return ConsumerRecords.empty();
     }
   }
 
+  /** Kafka deletes old records as a matter of course, so their absence is no sign of a loss. */
+  private void skipWhatAnEarlierBuildHadRead(OffsetOutOfRangeException e) {
+    Map<TopicPartition, Long> starts = consumer.beginningOffsets(e.partitions());
+    e.offsetOutOfRangePartitions()
+        .forEach(
+            (partition, wanted) -> {
+              long start = starts.getOrDefault(partition, 0L);
+              if (start <= wanted || start > readAgainUntil.getOrDefault(partition, 0L)) {
+                throw gone(e);
+              }
+              LOG.warn("Kafka has {} only from {}, so it is read from there", partition, start);
+              seek(partition, new OffsetAndMetadata(start));
+            });
+  }
+
   /** Compaction deletes records with no error. The gap looks like that of a transaction. */
-  private static void requireNoGap(
-      ConsumerRecords<byte[], byte[]> records, TopicPartition partition, long from) {
+  private void requireNoGap(
+      ConsumerRecords<byte[], byte[]> records, TopicPartition partition, long position) {
+    long from = Math.max(position, readAgainUntil.getOrDefault(partition, 0L));
+    long read = records.records(partition).stream().filter(one -> one.offset() >= from).count();
     if (records.nextOffsets().get(partition) instanceof OffsetAndMetadata next
-        && next.offset() - from > records.records(partition).size()) {
+        && next.offset() - from > read) {
       throw new Stop(
           "%s is compacted, and lacks records between the offsets %d and %d, so facts may be lost. To go on without them, set the topic's cleanup.policy to delete."
               .formatted(partition, from, next.offset()));
@@ -254,8 +365,11 @@ final class Partitions {
     cut.divergentOffsets()
         .forEach(
             (partition, offset) -> {
-              consumer.seek(partition, offset);
-              readEpochs.put(partition, offset.leaderEpoch());
+              seek(partition, offset);
+              needed.computeIfPresent(partition, (_, end) -> Math.min(end, offset.offset()));
+              readAgainUntil.computeIfPresent(
+                  partition, (_, end) -> Math.min(end, offset.offset()));
+              atDepot.forget(partition);
             });
   }
 
@@ -287,16 +401,36 @@ final class Partitions {
     return marks.values().stream().min(Long::compare).orElse(Long.MIN_VALUE);
   }
 
-  /** Only when the depot has acknowledged all that {@link #poll} has handed over. */
-  void commit() throws InterruptedException {
-    String signed = witness.signature().map(signature -> " " + signature).orElse("");
+  /**
+   * Only when the depot has acknowledged all that {@link #poll} has handed over. It waits for the
+   * depot's copy of the offsets, and returns false if it has put the commit off for that.
+   */
+  boolean commit() throws InterruptedException {
+    Optional<String> signature = witness.signature();
+    boolean copied = witness.keepsNotes() && DepotOffsets.hasRoomFor(marks.keySet());
+    readAgainUntil.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
     var now = new HashMap<TopicPartition, OffsetAndMetadata>();
-    marks.forEach((partition, mark) -> now.put(partition, place(partition, mark + signed)));
-    if (!now.equals(committed) || System.nanoTime() - committedAt > RECOMMIT_NANOS) {
-      consumer.commitSync(now);
-      committed = now;
-      committedAt = System.nanoTime();
+    marks.forEach(
+        (partition, mark) -> {
+          long need = copied ? needed.getOrDefault(partition, 0L) : 0;
+          long again = readAgainUntil.getOrDefault(partition, 0L);
+          now.put(partition, place(partition, CommitMetadata.format(mark, need, again, signature)));
+        });
+    boolean aged = System.nanoTime() - committedAt > RECOMMIT_NANOS;
+    if (now.equals(committed) && !aged) {
+      return true;
     }
+    if (copied && now.equals(committed)) {
+      // A standby that was behind may have left its own offsets there.
+      atDepot.refresh(marks.keySet());
+    }
+    if (copied && !atDepot.reach(needed, now)) {
+      return false;
+    }
+    consumer.commitSync(now);
+    committed = now;
+    committedAt = System.nanoTime();
+    return true;
   }
 
   static OptionalLong time(String text) {

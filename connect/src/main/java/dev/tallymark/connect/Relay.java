@@ -4,6 +4,8 @@ import dev.tallymark.client.Event;
 import dev.tallymark.client.Refused;
 import dev.tallymark.client.Subscription;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -50,12 +52,20 @@ final class Relay {
   /** Whether it has had any event, in this run or an earlier one. */
   private volatile boolean underWay;
 
+  /** What the cursor's file holds. */
+  private volatile String saved = "";
+
   /** Returns only if the program can have no more answers. */
   void run(Sink sink) throws IOException, InterruptedException {
-    String saved = Files.exists(file) ? Files.readString(file).strip() : "";
+    saved = Files.exists(file) ? Files.readString(file).strip() : "";
     Optional<String> first = read(saved);
     underWay = !saved.isEmpty();
-    var earlier = new EarlierExpiry(underWay ? List.of() : fleet.talliesInTurn(), program);
+    var earlier =
+        new EarlierExpiry(
+            underWay ? List.of() : fleet.talliesInTurn(),
+            program,
+            () -> !saved.isEmpty(),
+            this::begin);
     var options = new Subscription.Options(2, first, REMEMBERED);
     try (Subscription answers =
         fleet.tallies().subscribe(program, options, event -> take(event, sink, earlier))) {
@@ -68,17 +78,9 @@ final class Relay {
         if (underWay) {
           // A restart must not take what was gone at first for a loss, nor a loss for that.
           long gone = Math.max(earlier.through(), goneAtFirst);
-          if (saved.isEmpty()) {
-            saved = GONE_AT_FIRST + gone;
-            save(saved);
-          }
           sink.flush();
           String note = through < gone || cursor.isEmpty() ? "\n" + GONE_AT_FIRST + gone : "";
-          String place = (cursor.orElse("") + note).strip();
-          if (!place.equals(saved)) {
-            save(place);
-            saved = place;
-          }
+          save((cursor.orElse("") + note).strip());
         }
         if (failure.orElse(null) instanceof Refused refused
             && (refused.status() == 400 || refused.status() == 410)) {
@@ -109,6 +111,11 @@ final class Relay {
 
   private void take(Event event, Sink sink, EarlierExpiry earlier) {
     try {
+      // An event that comes long after a node's reply does not speak of the sink's beginning.
+      underWay |= !saved.isEmpty() && earlier.isOver();
+      if (!underWay) {
+        begin(event instanceof Event.Expired(long through) ? through : Long.MIN_VALUE);
+      }
       if (event instanceof Event.Answer answer) {
         underWay = true;
         sink.send(program, answer);
@@ -118,7 +125,6 @@ final class Relay {
               "The answers of %s up to %s have expired, and this sink may not have had them all. To go on without them, delete %s."
                   .formatted(program, Instant.ofEpochMilli(through), file));
         }
-        goneAtFirst = Math.max(goneAtFirst, through);
         LOG.warn(
             "the answers of {} up to {} had expired before this sink began",
             program,
@@ -131,7 +137,25 @@ final class Relay {
     }
   }
 
-  private void save(String cursor) throws IOException {
+  /**
+   * Notes how far some node had let answers expire at first. The file is there from the first such
+   * news, and before any answer is sent, so that a sink which is killed is not new again.
+   */
+  private synchronized void begin(long gone) {
+    goneAtFirst = Math.max(goneAtFirst, gone);
+    if (saved.isEmpty() || saved.startsWith(GONE_AT_FIRST)) {
+      try {
+        save(GONE_AT_FIRST + goneAtFirst);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private synchronized void save(String cursor) throws IOException {
+    if (cursor.equals(saved)) {
+      return;
+    }
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
     Files.writeString(
         draft,
@@ -140,5 +164,12 @@ final class Relay {
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    if (saved.isEmpty()) {
+      // An old cursor is safe after a power cut, but a missing one is not.
+      try (var directory = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
+        directory.force(true);
+      }
+    }
+    saved = cursor;
   }
 }

@@ -3,6 +3,7 @@ package dev.tallymark.connect;
 import static dev.tallymark.connect.Partitions.await;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeProducersOptions;
-import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
-import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -28,13 +27,9 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 final class TopicSettings {
   private static final int PATIENCE_MILLIS = 2_000;
 
-  /** Each broker forgets idle producers by itself, so only a recent one must be known to all. */
-  private static final long RECENT_MILLIS = 120_000;
-
   private final Admin admin;
   private final List<String> topics;
   private volatile Map<String, Config> settings = Map.of();
-  private final Map<TopicPartition, PartitionProducerState> atLeaders = new HashMap<>();
 
   /**
    * @param admin of its own. One that has listed offsets sends every call about a partition to its
@@ -66,14 +61,13 @@ final class TopicSettings {
   }
 
   /**
-   * Returns if every partition can take a record. Its leader may serve reads and yet take none: if
-   * too few replicas are in sync, or if one that still counts as such is gone or has stopped
-   * copying. Only one thread may call this, about once a second.
+   * Returns the topics if every partition has the replicas to take a record. Its leader may serve
+   * reads and yet take none: if too few are in sync, or if one that still counts as such is gone.
    */
-  void requireWritable() throws InterruptedException {
-    var followed = new HashMap<Integer, List<TopicPartition>>();
-    var led = new HashMap<Integer, List<TopicPartition>>();
-    for (TopicDescription topic : await(admin.describeTopics(topics).allTopicNames()).values()) {
+  Collection<TopicDescription> requireWritable() throws InterruptedException {
+    Collection<TopicDescription> now = await(admin.describeTopics(topics).allTopicNames()).values();
+    var inSync = new HashMap<Integer, List<TopicPartition>>();
+    for (TopicDescription topic : now) {
       int wanted =
           setting(topic.name(), TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
               .map(Integer::parseInt)
@@ -84,60 +78,30 @@ final class TopicSettings {
           throw new NotEnoughReplicasException(partition + " has too few replicas in sync");
         }
         for (Node replica : one.isr().size() > 1 ? one.isr() : List.<Node>of()) {
-          (replica.equals(one.leader()) ? led : followed)
-              .computeIfAbsent(replica.id(), _ -> new ArrayList<>())
-              .add(partition);
+          inSync.computeIfAbsent(replica.id(), _ -> new ArrayList<>()).add(partition);
         }
       }
     }
-    Map<TopicPartition, PartitionProducerState> earlier = Map.copyOf(atLeaders);
-    List<Map<TopicPartition, PartitionProducerState>> atFollowers = producersAt(followed);
-    atLeaders.clear();
-    producersAt(led).forEach(atLeaders::putAll);
-    for (var follower : atFollowers) {
-      follower.forEach(
-          (partition, copied) -> {
-            if (earlier.get(partition) instanceof PartitionProducerState written
-                && written.activeProducers().stream().anyMatch(one -> lacks(copied, one))) {
-              throw new NotEnoughReplicasException("a replica of " + partition + " is behind");
-            }
-          });
-    }
+    requireReplies(inSync);
+    return now;
   }
 
-  /**
-   * How far each producer has come in the logs of some brokers. It is a call that a follower
-   * answers, that sees records before they are committed, and that takes only the right to read.
-   */
-  private List<Map<TopicPartition, PartitionProducerState>> producersAt(
-      Map<Integer, List<TopicPartition>> byBroker) throws InterruptedException {
-    var replies = new ArrayList<Future<Map<TopicPartition, PartitionProducerState>>>();
+  /** It makes a call that a follower answers, and that takes only the right to read. */
+  private void requireReplies(Map<Integer, List<TopicPartition>> byBroker)
+      throws InterruptedException {
+    var replies = new ArrayList<Future<?>>();
     byBroker.forEach(
         (broker, partitions) -> {
           var there = new DescribeProducersOptions().brokerId(broker).timeoutMs(PATIENCE_MILLIS);
           replies.add(admin.describeProducers(partitions, there).all());
         });
-    var states = new ArrayList<Map<TopicPartition, PartitionProducerState>>();
-    for (var reply : replies) {
+    for (Future<?> reply : replies) {
       try {
-        states.add(await(reply));
+        var _ = await(reply);
       } catch (UnsupportedVersionException _) {
         // An old broker is there too.
       }
     }
-    return states;
-  }
-
-  private static boolean lacks(PartitionProducerState copied, ProducerState written) {
-    for (ProducerState known : copied.activeProducers()) {
-      if (known.producerId() == written.producerId()) {
-        // Sequence numbers have 31 bits, and wrap round.
-        return known.producerEpoch() == written.producerEpoch()
-            ? (written.lastSequence() - known.lastSequence()) << 1 > 0
-            : known.producerEpoch() < written.producerEpoch();
-      }
-    }
-    return written.lastTimestamp() > System.currentTimeMillis() - RECENT_MILLIS;
   }
 
   private Optional<String> setting(String topic, String name) {

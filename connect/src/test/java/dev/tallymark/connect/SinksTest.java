@@ -10,6 +10,7 @@ import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import dev.tallymark.connect.FakeNodes.Reply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +87,51 @@ class SinksTest {
     relay(copy, nodes.start(_ -> Reply.stream(events + rest)));
   }
 
+  /** One node hangs, so the sink still waits for its reply while the other sends an answer. */
+  @Test
+  void aSinkThatIsKilledAtItsFirstAnswerIsNotNewAgain() throws Exception {
+    Path cursor = temp.resolve("cursor");
+    Path atTheKill = temp.resolve("at the kill");
+    URI hung = nodes.start(_ -> Reply.stream(""));
+    String rest = event("progress", "2", "{'through': " + Long.MAX_VALUE + "}");
+    URI well = nodes.start(_ -> Reply.stream(event("answer", "1", answer("O")) + rest));
+    relay(cursor, well + "," + hung, () -> copyIfThere(cursor, atTheKill));
+
+    assertThatThrownBy(() -> relay(atTheKill)).rootCause().hasMessageContaining("have expired");
+  }
+
+  @Test
+  void norIsOneThatIsKilledBeforeItsFirstEvent() throws Exception {
+    Path cursor = temp.resolve("cursor");
+    var asked = new CountDownLatch(1);
+    URI node =
+        nodes.start(
+            request -> {
+              if (request.target().contains("/rows")) {
+                asked.countDown();
+                return Reply.ok("{'answers': [], 'more': false, 'next': 'c'}");
+              }
+              asked.await();
+              for (int tries = 0; tries < 160 && !Files.exists(cursor); tries++) {
+                Thread.sleep(50);
+              }
+              return new Reply(403, "{}");
+            });
+    assertThatThrownBy(() -> relay(cursor, node)).isInstanceOf(IOException.class);
+
+    assertThatThrownBy(() -> relay(cursor)).rootCause().hasMessageContaining("have expired");
+  }
+
+  private static void copyIfThere(Path file, Path copy) {
+    try {
+      if (Files.exists(file)) {
+        Files.copy(file, copy);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Test
   void whatSomeNodeHadLetExpireBeforeANewSinkBeganIsNoLoss() throws Exception {
     relay(temp.resolve("cursor"), nodeThatHadExpiredThrough(5));
@@ -137,17 +184,22 @@ class SinksTest {
   }
 
   private void relay(Path cursor, URI node) throws Exception {
+    relay(cursor, node.toString(), () -> {});
+  }
+
+  private void relay(Path cursor, String urls, Runnable atEachAnswer) throws Exception {
     Path token = Files.writeString(temp.resolve("token"), "token");
     CommandLine.populateCommand(
             new Relay(),
             "--program=p",
             "--cursor=" + cursor,
-            "--url=" + node,
+            "--url=" + urls,
             "--token-file=" + token)
         .run(
             new Sink() {
               @Override
               public void send(String program, Event.Answer answer) {
+                atEachAnswer.run();
                 sent.add(answer);
               }
 

@@ -138,6 +138,32 @@ class KafkaLossIT {
     }
   }
 
+  /** Such a commit has a mark alone, so it may be another fleet's. */
+  @Test
+  void norDoesItBelieveTheOffsetsOfAnEarlierBuild() throws Exception {
+    site.topic("unsigned", 1);
+    var partition = new TopicPartition("unsigned", 0);
+    send("unsigned", "deleted since", 1_000);
+    site.producer.send(Site.record("unsigned", 0, "set aside at the time")).get();
+    send("unsigned", "read by an earlier trial", 1_000);
+    send("unsigned", "read by nobody", 1_000);
+    site.broker.admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
+    site.broker
+        .admin
+        .alterConsumerGroupOffsets(
+            "unsigned", Map.of(partition, new OffsetAndMetadata(3, "" + Long.MIN_VALUE)))
+        .all()
+        .get();
+    String line = "kafka-source --depot d000 --topic unsigned=scan --closes marks --group unsigned";
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("unsigned") == 4);
+    }
+    assertThat(site.parcels("d000", "scan")).contains("read by an earlier trial", "read by nobody");
+
+    site.producer.send(Site.record("unsigned", 0, "never set aside")).get();
+    assertThat(site.start(line).lastWords()).contains("unsigned/0/4 was refused");
+  }
+
   @Test
   void aMarkOrAFactFromTheFarFutureIsSetAside() throws Exception {
     site.topic("future", 1);

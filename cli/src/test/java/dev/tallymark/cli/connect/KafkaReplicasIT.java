@@ -46,9 +46,15 @@ class KafkaReplicasIT {
           String fact = Cluster.scan(parcel, "d000", System.currentTimeMillis());
           site.producer.send(Site.record("safe", 0, fact)).get();
         }
+        // A broker keeps no account of a producer that is not idempotent.
+        try (var producer = site.broker.producer(Map.of("enable.idempotence", false))) {
+          String fact = Cluster.scan("third", "d000", System.currentTimeMillis());
+          producer.send(Site.record("safe", 0, fact)).get();
+        }
         long takenAt = System.currentTimeMillis();
         Site.eventually(source, "a later close", () -> site.closed("d000") > takenAt);
-        assertThat(site.parcels("d000", "scan")).containsExactlyInAnyOrder("first", "second");
+        assertThat(site.parcels("d000", "scan"))
+            .containsExactlyInAnyOrder("first", "second", "third");
 
         second.destroyForcibly().onExit().join();
         long killedAt = System.currentTimeMillis();
