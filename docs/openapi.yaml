@@ -453,6 +453,7 @@ paths:
         - {name: where, in: query, description: 'A column, one of = != < <= > >=, and a value. All must hold.', schema: {type: array, items: {type: string}}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: after, in: query, description: 'The `next` of the page before.', schema: {type: string}}
+        - {name: reach, in: query, description: 'The `node_summary` of an earlier page, from any node.', schema: {type: array, items: {type: string}}}
       responses:
         '200':
           description: 'A page may be short, or empty, while `more` is true.'
@@ -1104,6 +1105,8 @@ components:
         more: {type: boolean, description: 'Whether the node has further answers now.'}
         node_through: {$ref: '#/components/schemas/Time', description: 'While there is more, the progress of this node. A last page with a lower `through` is of a node that is behind.'}
         node_answers: {type: integer, format: int64, description: 'How many answers this node has had, whatever the filter, with those that have expired. A last page with fewer than an earlier page is of a node that is behind.'}
+        node_summary: {type: string, description: 'While there is more, names all the answers that this node has now.'}
+        reached: {type: array, items: {type: string}, description: 'On a last page, each `reach` whose answers the reading is sure to have passed.'}
         cut_off: {type: boolean, description: 'On a last page, if the node is cut off, so that others may have more.'}
         next: {type: string}
         origin: {type: integer, format: int64, description: 'Differs if the name has come to hold another program.'}

@@ -201,6 +201,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
+- [The Kafka source passed what a restored depot lacked](the-kafka-source-passed-what-a-restored-depot-lacked.md)
 - [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
 - [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
 - [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)

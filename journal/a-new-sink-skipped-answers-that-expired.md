@@ -15,3 +15,5 @@
 **Tried by a tester.** The first case and its control now stop the sink, and none of ten new sinks and ten Python subscribers stopped needlessly while answers kept expiring at three nodes. But where older answers had expired, a new sink saves no cursor before its first `progress`. Killed then, and started again after its backlog had expired, it went on with 101 of 301 answers, in both runs. The fix above has since been extended to those cases.
 
 **Tried by a tester.** A sink that was killed before its first `progress` now stops when it finds its answers expired, whether or not any had expired at first. Ten new sinks and ten Python subscribers ran beside steady expiry at three nodes, and none stopped.
+
+**A kill in the first seconds.** By reading, a sink still wrote its file only after its first event, and after up to 3 s of waiting for a silent node. Killed before that, it took itself for new again. It now writes the file at the first reply of any node, and before it sends any answer, and syncs the directory. Two more cases of `SinksTest` failed without that. If it is killed before a node that had let more expire has replied, its restart stops needlessly.

@@ -19,6 +19,7 @@ Otherwise it goes on at the other nodes for up to 10 s, and then `export` exits 
 
 **The second fix.** Every page says how many answers its node has had (`node_answers`). A reading is whole only if it ends at a node with as many as any that had more to give. The test is `NodeThatIsBehindIT.itSaysSoIfNoNodeHasStreamedAsManyAsTheFirst`. It costs a third member, and a needless warning if the first node is lost and those that are left have shorter logs for another reason, such as having begun after answers expired.
 
-**Still open.** A count does not show which answers a node has. If the first node is lost, and the next has as many but lacks some that streamed ahead of progress, those are missing with no warning. `NodeThatIsBehindIT.itSaysSoIfTheNodeThatIsLeftHasAsManyAnswersButOthers` shows it. A page would have to name those answers, or every such loss would have to warn. Neither was tried. Nodes of an earlier build send none of the three members.
+**The third fix.** A count does not show which answers a node has: the next one could have as many, and lack some that streamed ahead of progress. So a page with more after it has a `node_summary`, with its log's length, the sum of its rows' hashes, and a time that covers them all (`LogSummary`). The reader sends that back as `reach`. A last page lists it as `reached` if its log is the same one, begins with the same rows in any order, or has a progress through that time. A reading is whole only once each summary is reached.
+The tests are `AnswerSummaryTest` and two cases of `NodeThatIsBehindIT`, of which one was a known bug. After a lost node, a reading may now wait up to 10 s for progress. It warns needlessly if progress stands still and the other nodes got later answers before the lost one's last, or are of an earlier build. A reading that begins at a node of 08e68a77 has no such check, since its pages have none of these members.
 
 **Tried by a tester.** With the second fix, the case of 11,000 of 12,000 answers was run again on separate processes: `export` exited with 5, and Python warned. The case with a paused third node was not run again.

@@ -91,8 +91,6 @@ The worst were [an old disk that erased a restored site's facts](an-old-disk-era
 **New testers have found new bugs every time, so more are likely.** These leads were not followed up:
 
 - Without TLS, a moved node's old machine may pass for the new one if it is given the new `config/`. A damaged `moves.json` may stop a node from starting.
-- After a depot is restored from a backup, the Kafka source probably does not read again what Kafka still has. It still believes another fleet's commits if an earlier build made them.
-- A new sink that is killed within its first 3 s can take itself for new again.
 - A twin that once went back to a kept checkpoint never forgets that, and could be counted too low in a much later write-off.
 - `ReleaseTwin` needs only that another twin is heard, and not that it is good. `Survey.halfHeard` passes if no site is open.
 - `backup` once gave up connecting after 3 s, on an overloaded machine.

@@ -262,13 +262,21 @@ class _Pages:
     """
 
     def __init__(self, client, path, query):
-        self.whole = False
         self._client, self._path, self._query = client, path, {**query, "limit": 10_000}
         self._visited = set()
         # The furthest progress that a node has shown. The reading is not whole before it.
         self._goal = -float("inf")
         # The most answers that a node had while it had more to give. Some run ahead of progress.
         self._most_answers = 0
+        # Whether some node that is neither cut off nor behind has been read to its end.
+        self._ended = False
+        # For each node that had more to give, the summary of its answers, until a last page shows
+        # that the reading has had them. An earlier build has none, and only its own last page does.
+        self._unfinished = {}
+
+    @property
+    def whole(self):
+        return self._ended and not self._unfinished
 
     def __iter__(self):
         yield from self._read_to_end(self._client, SILENCE_SECONDS)
@@ -290,16 +298,23 @@ class _Pages:
     def _read_to_end(self, client, timeout):
         page = {"more": True}
         while page["more"]:
+            self._query["reach"] = [summary for summary in self._unfinished.values() if summary]
             page = client._call("GET", self._path, self._query, timeout=timeout)
-            self._visited.add(client._urls[0])
+            node = client._urls[0]
+            self._visited.add(node)
             self._query["after"] = page["next"]
             through = page.get("through", -float("inf"))
             self._goal = max(self._goal, through, page.get("node_through", through))
             if page["more"]:
                 self._most_answers = max(self._most_answers, page.get("node_answers", 0))
+                if "node_answers" in page:
+                    self._unfinished.setdefault(node, page.get("node_summary"))
             yield page
         has_as_many = page.get("node_answers", self._most_answers) >= self._most_answers
-        self.whole |= not page.get("cut_off") and through >= self._goal and has_as_many
+        self._ended |= not page.get("cut_off") and through >= self._goal and has_as_many
+        for other, summary in list(self._unfinished.items()):
+            if (summary in page.get("reached", ())) if summary else other == node:
+                del self._unfinished[other]
 
 
 def _read_question(reply):

@@ -1,11 +1,16 @@
 package dev.tallymark.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -27,6 +32,12 @@ final class AnswerPages {
   /** The most answers that a node had while it had more to give. Some run ahead of progress. */
   private long mostAnswers;
 
+  /**
+   * For each node that had more to give, the summary of its answers, until a last page shows that
+   * the reading has had them. It is empty for an earlier build, which only its own last page ends.
+   */
+  private final Map<URI, String> unfinished = new LinkedHashMap<>();
+
   private record Reply(URI node, AnswerQuery.Page page) {}
 
   AnswerPages(Nodes nodes, String path, AnswerQuery query, Predicate<AnswerQuery.Page> reader) {
@@ -43,10 +54,10 @@ final class AnswerPages {
     do {
       last = nodes.insist(node -> new Reply(node, pageAt(node)));
       visited.add(last.node);
-      take(last.page);
+      take(last.node, last.page);
     } while (last.page.more() && !stopped);
     boolean whole = isWhole(last.page);
-    if (stopped || (whole && visited.size() == 1)) {
+    if (stopped || (whole && unfinished.isEmpty() && visited.size() == 1)) {
       return true;
     }
 
@@ -58,12 +69,15 @@ final class AnswerPages {
     while (true) {
       for (URI node : order) {
         whole |= readToEnd(node);
-        if (stopped || (whole && !askAll)) {
+        if (stopped || (whole && unfinished.isEmpty() && !askAll)) {
           return true;
         }
       }
-      if (whole || System.nanoTime() - deadline > 0) {
-        return whole;
+      if (whole && unfinished.isEmpty()) {
+        return true;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        return false;
       }
       Thread.sleep(PAUSE_MILLIS);
     }
@@ -75,7 +89,7 @@ final class AnswerPages {
       AnswerQuery.Page page;
       do {
         page = pageAt(node);
-        take(page);
+        take(node, page);
       } while (page.more() && !stopped);
       return isWhole(page);
     } catch (IOException _) {
@@ -84,13 +98,25 @@ final class AnswerPages {
   }
 
   private AnswerQuery.Page pageAt(URI node) throws IOException, InterruptedException {
-    return AnswerQuery.Page.of(nodes.once(node, "GET", path + query.query(), ""));
+    var target = new StringBuilder(path + query.query());
+    unfinished.values().stream()
+        .filter(summary -> !summary.isEmpty())
+        .forEach(summary -> target.append("&reach=").append(URLEncoder.encode(summary, UTF_8)));
+    return AnswerQuery.Page.of(nodes.once(node, "GET", target.toString(), ""));
   }
 
-  private void take(AnswerQuery.Page page) {
+  private void take(URI node, AnswerQuery.Page page) {
     goal = Math.max(goal, Math.max(time(page, "through"), time(page, "node_through")));
     if (page.more()) {
       mostAnswers = Math.max(mostAnswers, page.json().path("node_answers").asLong(0));
+      if (page.json().has("node_answers")) {
+        unfinished.putIfAbsent(node, page.json().path("node_summary").asString(""));
+      }
+    } else {
+      unfinished.remove(node, "");
+      page.json()
+          .path("reached")
+          .forEach(it -> unfinished.values().removeIf(it.asString()::equals));
     }
     query = query.following(page);
     stopped = !reader.test(page);

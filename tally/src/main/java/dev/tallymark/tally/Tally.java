@@ -89,6 +89,16 @@ public interface Tally {
       return 0;
     }
 
+    /** Names all the answers that this node has now, for {@link #hasHad} at any node. */
+    default String summary() {
+      return "";
+    }
+
+    /** Whether it is sure to have come past all the answers of some node's summary. */
+    default boolean hasHad(String summary) {
+      return false;
+    }
+
     /** The progress that it would be told of after all that this node has now, if there is any. */
     default OptionalLong progressAtEnd() {
       return OptionalLong.empty();

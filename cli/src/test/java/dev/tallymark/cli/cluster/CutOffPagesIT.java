@@ -38,11 +38,18 @@ class CutOffPagesIT {
       JsonNode first = well.insist("GET", ROWS + "?limit=1", "").json();
       assertThat(first.path("node_through").asLong(0)).isEqualTo(9);
       assertThat(first.path("node_answers").asLong(-1)).isEqualTo(2);
-      String rest = ROWS + "?after=" + first.get("next").asString();
+      String rest =
+          ROWS
+              + "?after="
+              + first.get("next").asString()
+              + "&reach="
+              + first.get("node_summary").asString();
+      assertThat(well.insist("GET", rest, "").json().path("reached")).hasSize(1);
       assertThat(well.insist("GET", rest, "").json().has("cut_off")).isFalse();
       Shell.eventually(
           "a page that says so", () -> cutOff.insist("GET", rest, "").json().has("cut_off"));
       assertThat(cutOff.insist("GET", rest, "").json().path("node_answers").asLong(-1)).isZero();
+      assertThat(cutOff.insist("GET", rest, "").json().has("reached")).isFalse();
     }
   }
 }

@@ -4,7 +4,6 @@ import static dev.tallymark.cli.remote.FakeNodes.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
-import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.cli.remote.FakeNodes.Reply;
 import java.io.IOException;
@@ -92,14 +91,26 @@ class NodeThatIsBehindIT {
   @ParameterizedTest
   @EnumSource
   void aNodeThatHasStreamedAsManyEndsIt(Reader reader) throws Exception {
-    URI first = lostAfterOnePage("'node_answers': 2,");
-    assertThat(read(reader, true, first, ending("'node_answers': 2,", "P2")))
-        .containsExactly("P1", "P2");
+    URI first = lostAfterOnePage("'node_answers': 2, 'node_summary': 's',");
+    URI second =
+        nodes.start(
+            request -> {
+              String reached = request.target().contains("reach=s") ? "'reached': ['s']," : "";
+              return page("'more': false, 'node_answers': 2," + reached, "P2");
+            });
+    assertThat(read(reader, true, first, second)).containsExactly("P1", "P2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itSaysSoIfNoNodeCanShowThatItHasThoseOfTheFirst(Reader reader) throws Exception {
+    URI first = lostAfterOnePage("'node_answers': 2, 'node_summary': 's',");
+    assertThat(read(reader, false, first, ending("'node_answers': 2,", "P3", "P4")))
+        .containsExactly("P1", "P3", "P4");
   }
 
   /** The lost node had P1 and P2. The other has P3 and P4, from a depot that only it heard. */
   @Test
-  @KnownBug("a warning that P2 is missing")
   void itSaysSoIfTheNodeThatIsLeftHasAsManyAnswersButOthers() throws Exception {
     URI first = lostAfterOnePage("'node_answers': 2,");
     String urls = first + "," + ending("'node_answers': 2,", "P3", "P4");

@@ -32,6 +32,10 @@ final class AnswerPage {
   private final List<Tally.Answer> answers = new ArrayList<>();
   private final ObjectNode rest = Json.object();
   private final long nameBytes;
+
+  /** The summaries of earlier pages, whose answers the reader wants to be sure of. */
+  private final List<String> awaited;
+
   private long bytes;
   private long heapBytes;
   private int polls;
@@ -42,6 +46,7 @@ final class AnswerPage {
     Exchange exchange = session.exchange();
     since = program.startPoint().since().orElse(0);
     limit = exchange.query("limit").map(AnswerPage::limit).orElse(USUAL_LIMIT);
+    awaited = exchange.queries("reach");
     List<Relation> outputs = session.ask(machines -> machines.role().outputs(program));
     filter = AnswerFilter.of(exchange, outputs);
     nameBytes = outputs.stream().mapToLong(JsonText::nameBytes).max().orElse(1);
@@ -85,8 +90,14 @@ final class AnswerPage {
     // With these a reader can tell the end of the answers from the end of a node that is behind.
     if (more) {
       session.ask(_ -> subscription.progressAtEnd()).ifPresent(it -> rest.put("node_through", it));
+      rest.put("node_summary", session.<String>ask(_ -> subscription.summary()));
     } else if (session.ask(machines -> isCutOff(machines.role()))) {
       rest.put("cut_off", true);
+    }
+    for (String summary : more ? List.<String>of() : awaited) {
+      if (session.ask(_ -> subscription.hasHad(summary))) {
+        rest.withArrayProperty("reached").add(summary);
+      }
     }
     session.<Boolean>await(
         (_, done) -> subscription.whenDurable(() -> done.accept(true)),

@@ -151,6 +151,17 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public String summary() {
+    return log.isRemoved() ? "" : LogSummary.of(log).encode();
+  }
+
+  @Override
+  public boolean hasHad(String summary) {
+    return !log.isRemoved()
+        && LogSummary.parse(summary).filter(it -> it.isWithin(log, position, told)).isPresent();
+  }
+
+  @Override
   public OptionalLong progressAtEnd() {
     return log.isRemoved() || log.progress() == Time.NEVER
         ? OptionalLong.empty()
