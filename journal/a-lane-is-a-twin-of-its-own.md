@@ -14,7 +14,7 @@ and a median of 124 s beside 100 near-copies of it. With a flow and a thread of 
 ## Lanes with no programs
 We first meant to start a lane's twins with its first program, and erase them with its last. But nodes see different versions of the catalog. One twin would erase its places
 while another kept an outbox that starts beyond them, and that looks like a lost disk. So the twins always exist, and without programs they are dormant: they keep no flow from any depot, and repeat
-a seal to their peers every ten seconds. A dormant twin is trivially caught up, so it stops counting as a good copy when it gets its first program.
+a seal to their peers every ten seconds. A dormant twin is trivially caught up, so it stops counting as a good copy when it gets its first program that is not a question.
 
 ## A thread for each lane at a depot
 [An earlier trial](a-hub-with-3000-programs.md#a-thread-for-the-feed) was dropped because expiry could delete an entry under a reader on another thread. A handshake before each deletion

@@ -89,7 +89,7 @@ Someone else who wrote none of the product ran the check again, unchanged, with 
 | 814ee209 | `versions` 975, with the check as first written for 08e68a77 | no finding |
 | 814ee209 | `retention` 976 and `wall` 977, with that first check | **failed:** 62 and 99 answers from a version that began after their time (B2, V1, V5) |
 
-**The slow healing is the product's, and is open.** After another tally node's `move-node`, at a load of 190, a twin still said `"whole": false` after 90 s, and its shard's move ended 100 s after the copy. `progress` kept up with the closes, and the fleet then healed by itself.
+**The slow healing is the product's, and is [since fixed](steady-changes-kept-a-twin-from-being-whole.md).** After another tally node's `move-node`, at a load of 190, a twin still said `"whole": false` after 90 s, and its shard's move ended 100 s after the copy. `progress` kept up with the closes, and the fleet then healed by itself.
 Programs were added, replaced, resumed or moved between lanes about once a second meanwhile. With seed 980, at a load of 70 to 80, a moved node took 18 and 40 s to be `whole`, after copies of about a second.
 The likely cause was found by reading, and is not proven: a twin counts as a copy only after a checkpoint that begins while it has caught up. One begins every 10 s at best, and each new run of a program clears `caughtUp`.
 

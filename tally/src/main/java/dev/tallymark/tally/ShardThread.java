@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,7 +77,8 @@ final class ShardThread {
       Consumer<Deployment> resume,
       ShardHandover handover,
       Consumer<Lacks.Lasting> proveNeedless,
-      Supplier<DisclosureLimits> disclosureLimits) {
+      Supplier<DisclosureLimits> disclosureLimits,
+      LongPredicate isConfirmed) {
     host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
@@ -96,7 +98,8 @@ final class ShardThread {
                         kennel,
                         store,
                         suspendedEverywhere::contains,
-                        disclosureLimits),
+                        disclosureLimits,
+                        isConfirmed),
                 change -> node.clock().after(0, () -> propose.accept(change)),
                 program -> node.clock().after(0, () -> resume.accept(program)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)),

@@ -92,6 +92,9 @@ public final class TallyNode implements Tally {
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
 
+  /** The version that a quorum confirmed first. The twins' threads read it. */
+  private volatile long confirmedVersion = Long.MAX_VALUE;
+
   private CappedRules.Findings forbidden = new CappedRules.Findings(List.of(), List.of());
   private boolean forbidsAgain;
 
@@ -142,7 +145,8 @@ public final class TallyNode implements Tally {
                 this::resume,
                 handover,
                 refusal -> proveNeedless(place, refusal),
-                answers::disclosureLimits));
+                answers::disclosureLimits,
+                version -> version >= confirmedVersion));
       }
     }
     isolation = new Isolation(host.clock(), host.name());
@@ -416,6 +420,7 @@ public final class TallyNode implements Tally {
 
   private void confirmVersion(boolean fresh) {
     if (fresh) {
+      confirmedVersion = catalog.current().version();
       witnesses.confirm();
       answers.listen();
       recovery.begin();

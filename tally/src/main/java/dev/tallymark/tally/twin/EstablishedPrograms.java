@@ -30,6 +30,13 @@ final class EstablishedPrograms {
     established = running;
   }
 
+  /** The fleet had only these when the twin began, so it need not rebuild any that come later. */
+  void limitTo(ProgramSet running) {
+    if (established == null) {
+      established = running;
+    }
+  }
+
   /** These have had progress, and are far behind at no depot. */
   void add(ProgramSet live, ProgramSet running) {
     if (established != null) {

@@ -26,6 +26,7 @@ final class Savings {
   private Trails saved = new Trails();
   private Set<Long> programs = Set.of();
   private boolean good;
+  private boolean hasBeenWhole;
 
   /** Counts the calls of {@link #startOver}, so that a sync from before one counts for nothing. */
   private long starts;
@@ -41,7 +42,20 @@ final class Savings {
   void begin(byte[] given, FencedState fenced, boolean whole) {
     this.fenced = fenced;
     this.given = given;
-    wasWhole = whole;
+    wasWhole = whole || hasBeenWhole;
+  }
+
+  /** The twin has caught up with every sender, so each checkpoint that begins from now counts. */
+  void noteWhole() {
+    hasBeenWhole = true;
+  }
+
+  boolean hasBeenWhole() {
+    return hasBeenWhole;
+  }
+
+  boolean hasStartedOver() {
+    return starts > 0;
   }
 
   /** The checkpoint is written, though not yet durable. */
@@ -66,6 +80,7 @@ final class Savings {
   void startOver() {
     starts++;
     wasWhole = false;
+    hasBeenWhole = false;
     good = false;
   }
 

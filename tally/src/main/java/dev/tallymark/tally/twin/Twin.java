@@ -11,7 +11,9 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
@@ -94,6 +96,7 @@ public final class Twin {
 
   private final Host host;
   private final int shard;
+  private final Lane lane;
   private final Genesis genesis;
   private final Neighbours neighbours;
   private final Statements statements;
@@ -108,6 +111,7 @@ public final class Twin {
   private final Checkpoints checkpoints;
   private final TwinStore store;
   private final LongPredicate isSuspendedEverywhere;
+  private final LongPredicate isConfirmed;
   private final Savings savings;
   private final Lacks lacks;
   private final WriteOffFence fence;
@@ -134,13 +138,22 @@ public final class Twin {
   private long beats;
   private boolean caughtUp;
   private int beatsBehind;
+  private boolean hasFollowed;
+
+  /** The lane has no program but questions, whose state is not worth a second copy. */
+  private boolean isIdle;
 
   private boolean congested;
 
   /** The disk had no room to keep a copy of the last checkpoint. */
   private boolean couldNotKeep;
 
-  /** Throws {@link Blob.Unreadable} if this build cannot read the checkpoint. */
+  /**
+   * Throws {@link Blob.Unreadable} if this build cannot read the checkpoint.
+   *
+   * @param isConfirmed whether a version of the catalog is known to have all that was committed
+   *     before the node started
+   */
   public Twin(
       Host host,
       LaneShard place,
@@ -150,11 +163,14 @@ public final class Twin {
       Kennel kennel,
       TwinStore store,
       LongPredicate isSuspendedEverywhere,
-      Supplier<DisclosureLimits> disclosureLimits) {
+      Supplier<DisclosureLimits> disclosureLimits,
+      LongPredicate isConfirmed) {
     this.host = host;
+    this.isConfirmed = isConfirmed;
     this.isSuspendedEverywhere = isSuspendedEverywhere;
     this.store = store;
     shard = place.shard();
+    lane = place.lane();
     this.genesis = genesis;
     this.fleet = fleet;
     var founders = new Roster(genesis.fleet().sites().keySet());
@@ -244,8 +260,14 @@ public final class Twin {
 
   /** Takes the fleet as the twin's lane sees it. */
   public void follow(Fleet newer) {
+    noteIfWhole();
+    boolean knewItsPrograms = hasFollowed && isConfirmed.test(fleet.version());
+    hasFollowed = true;
     fleet = newer;
     evaluations.follow(fleet);
+    if (knewItsPrograms && !evaluations.ids().without(programs).isEmpty()) {
+      established.limitTo(programs);
+    }
     if (evaluations.all().isEmpty() && !fleet.programs().isEmpty()) {
       // No seal comes to such a twin, but the depots wait for a checkpoint of this version.
       checkpoints.touch();
@@ -556,6 +578,10 @@ public final class Twin {
       checkpoints.touch();
     }
 
+    if (catchesUp) {
+      noteIfWhole();
+    }
+
     if (catchesUp || (now() >= statementDue && evaluations.haveChanged(busy))) {
       restate();
     } else if (now() < statementDue) {
@@ -601,11 +627,30 @@ public final class Twin {
     statements.follow(evaluations.all());
     neighbours.follow(statements.staged(), statements.deepest());
     programs = running;
-    boolean wasDormant = frontier.isDormant();
     frontier.follow(
         fleet, programs, Reigns.of(evaluations.all().stream().map(Evaluation::program).toList()));
-    if (wasDormant && !frontier.isDormant()) {
+    boolean wasIdle = isIdle;
+    isIdle =
+        !lane.isAlwaysConnected()
+            && Stream.concat(
+                    fleet.programs().values().stream(),
+                    evaluations.all().stream().map(Evaluation::program))
+                .allMatch(program -> QuestionName.isQuestion(program.name()));
+    if (wasIdle && !isIdle) {
       savings.startOver();
+    }
+  }
+
+  /**
+   * Each new program puts the twin behind again, so it may never be whole just as a checkpoint
+   * begins. It is enough that it has been, unless its catalog may have lacked some programs then.
+   */
+  private void noteIfWhole() {
+    if (!savings.hasBeenWhole() && isConfirmed.test(fleet.version()) && isWhole()) {
+      savings.noteWhole();
+      if (savings.hasStartedOver()) {
+        checkpoints.saveNow(); // the lane may be idle again before its turn has come
+      }
     }
   }
 
@@ -617,7 +662,8 @@ public final class Twin {
     if (fleet.shards().get(shard).stream().anyMatch(outboxes.to(Route.ANSWERS)::isUnheardBy)) {
       checkpoints.putOff();
     }
-    if (!savings.isGood() && isWhole()) {
+    noteIfWhole();
+    if (!savings.isGood() && (savings.hasBeenWhole() || isWhole())) {
       checkpoints.hurry();
     } else if (outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
