@@ -156,6 +156,9 @@ class Judge:
         found = found + [handed for handed in timeline.handed_to(row, version.after, version.through) if handed.stamp < first]
         if not found and version.after == timeline.start:
             found = timeline.before_start(row, version.shape, version.k)
+        if timeline.start > -inf and not self.expect(found or timeline.derivations(row) or not timeline.was_final_at_the_start(row), "A13",
+                                                     "a program gave a row that was final before its start", *where, "start", timeline.start):
+            return []
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
         where += (f"which held for ({version.after}, {version.through}]; stamps:", [derivation.stamp for derivation in own])
         mislabeled = not found and not own and timeline.derivations(row)
@@ -500,8 +503,10 @@ class Judge:
             timelines = [Timeline(self.history, [(start, ask["shape"], ask["k"])], since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
             answers = {tuple(line["row"][column] for column in model.column_names(ask["shape"])): line for line in ask["lines"] if "row" in line}
             for row, answer in answers.items():
-                found = [timeline.derivations(row, through=max(through, start + 1)) or [handed for handed in timeline.handed_to(row, start, through) if handed.stamp <= through]
+                found = [timeline.derivations(row, through=max(through, start + 1)) or timeline.handed_to(row, start, through)
                          or timeline.before_start(row, ask["shape"], ask["k"]) for timeline in timelines]
+                if not self.expect(any(found) or not timelines[0].was_final_at_the_start(row), "A13 Q1", "a question got a row that was final before its start", *where, row):
+                    continue
                 if self.expect(any(found), "B2 Q1", "a question got a false answer, or one beyond its time", *where, row):
                     self.label(answer, next(filter(None, found)), since, where + (row,))
                     self.expect(found[0], "B2 V2 V5", "a table was put in force at the time of a question's final answer", *where, row)

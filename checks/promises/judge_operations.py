@@ -5,6 +5,7 @@ from math import inf
 import model
 from history import UNKNOWN, History, time_or
 from judge import Judge, Verdict, need_of
+from judge_manifests import ManifestJudge
 from judge_races import RaceJudge
 from judge_replies import ReplyJudge
 
@@ -48,6 +49,8 @@ def judge(entries):
             ReplyJudge(history, verdict).run()
         if history.of["race"]:
             RaceJudge(history, verdict).run()
+        if history.of["manifests"]:
+            ManifestJudge(history, verdict).run()
     return verdict
 
 
