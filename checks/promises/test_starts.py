@@ -94,6 +94,11 @@ class StartAfterTwoTables(unittest.TestCase):
         self.assertEqual([], findings(self.WAITS, 24000, 17000, [(1, 25000)], is_question=True))
         self.assertEqual(["a question said done without an answer"], findings(self.WAITS, 24000, 17000, [], is_question=True))
 
+    def test_a_table_that_ended_before_the_scan_counts_for_nothing(self):
+        waits = [(None, 4000), (5000, 8000), (23000, 800)]
+        self.assertEqual([], findings(waits, 24500, 20000, [(1, 28000)]))
+        self.assertEqual(["an answer waited for more than it needs"], findings([(None, 8000), (5000, 4000), (23000, 800)], 10000, 20000, [(2, 28000)]))
+
     def test_a_row_is_handed_to_the_version_of_its_time_alone(self):
         self.assertEqual([], findings(self.WAITS, 10000, 17000, [(3, 25000)]))
         self.assertEqual(["an answer comes from a version that began after the answer's time"], findings(self.WAITS, 10000, 17000, [(2, 25000)]))
