@@ -20,6 +20,7 @@ EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
 SILENCE_SECONDS = 45
 WHY_SECONDS = 130
 # A node that is cut off still sends keep-alives, so one that has had no news for this long is left.
+_FROM_A_PROXY = (502, 504)
 QUIET_SECONDS = 9
 # How long a reading of pages waits for a node that is neither cut off nor behind.
 CATCH_UP_SECONDS = 10
@@ -240,18 +241,37 @@ class Client:
                 data=None if body is None else body.encode(),
                 headers={"Authorization": "Bearer " + self._token, **headers(self._urls[0])},
                 method=method)
+            void_at = 0
             try:
+                if method in ("PUT", "DELETE") and (node_time := self._node_time(timeout)):
+                    request.add_header("Tallymark-Deadline", str(node_time + int(timeout * 1000)))
+                    void_at = time.monotonic() + timeout
                 return then(urllib.request.urlopen(request, timeout=timeout, context=self._tls))
             except urllib.error.HTTPError as error:
+                if error.code not in _FROM_A_PROXY:
+                    void_at = 0
                 last = error.read().decode(errors="replace")
                 if error.code < 500 and error.code not in (408, 429):
                     raise Refused(json.loads(last)) from None
             except (OSError, http.client.HTTPException) as error:
                 last = error
+            # Until its deadline a try with no reply may still act, and undo the caller's next change.
+            time.sleep(max(0, void_at - time.monotonic()))
             if time.monotonic() > deadline:
                 raise Unavailable(f"no tally node gave a reply. The last said: {last}")
             self._urls.rotate(-1)
             time.sleep(0.2)
+
+    def _node_time(self, timeout):
+        """The first node's clock, which it tells even if it is not healthy. An earlier build does not."""
+        try:
+            reply = urllib.request.urlopen(self._urls[0] + "/v1/health", timeout=timeout, context=self._tls)
+        except urllib.error.HTTPError as error:
+            if error.code in _FROM_A_PROXY:
+                raise
+            reply = error
+        with reply:
+            return int(reply.headers.get("Tallymark-Time", 0))
 
 
 class _Pages:

@@ -295,6 +295,24 @@ class CatalogTest {
     pauseDuringTheRead(false);
   }
 
+  @Test
+  void aChangeIsVoidIfItsSubjectWasUndoneAfterTheVersionThatItNames() {
+    var cluster = new Cluster(12, 3, 1);
+    cluster.commit(add("a"));
+    long before = cluster.newest().version();
+    cluster.commit(new Change.RemoveProgram(before));
+    var outcomes = new ArrayList<Outcome>();
+    for (String name : List.of("a", "b")) {
+      cluster
+          .depots
+          .getLast()
+          .call(catalog -> catalog.proposeUnlessUndone(add(name), () -> before, outcomes::add));
+      cluster.world.run(7_000);
+    }
+    assertThat(outcomes).containsExactly(Outcome.UNKNOWN, Outcome.CHANGED);
+    assertThat(cluster.newest().programs()).containsOnlyKeys("b");
+  }
+
   private static void pauseDuringTheRead(boolean removed) {
     var cluster = new Cluster(12, 3, 1);
     cluster.commit(add("first"));

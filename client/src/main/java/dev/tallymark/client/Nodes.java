@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,6 +30,10 @@ final class Nodes {
   private static final int MAX_BODY_CHARS = 5 << 20;
   private static final int MIN_BODY_CHARS = 4 << 10;
   private static final int SLOW_CHARS_A_MILLI = 4;
+
+  /** These only add to what a depot has, or change nothing. */
+  private static final Pattern HARMLESS_WHEN_LATE =
+      Pattern.compile("/v1/(facts/.*|close|sources|drafts/.*|programs/[^/]*/why)");
 
   /**
    * One try at one node. Any {@code IOException} but {@link Refused} leaves the outcome unknown.
@@ -189,12 +194,20 @@ final class Nodes {
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofPublisher());
+    HttpRequest call = request.build();
+    var handler = HttpResponse.BodyHandlers.ofPublisher();
+    var response =
+        couldUndoALaterCall(call) ? BoundedTry.send(http, call, handler) : http.send(call, handler);
     String body = WholeBody.read(response.body(), patience.attempt());
     if (response.statusCode() / 100 != 2) {
       throw failure(response.statusCode(), body);
     }
     return JsonMapper.shared().readTree(body);
+  }
+
+  private static boolean couldUndoALaterCall(HttpRequest call) {
+    return !call.method().equals("GET")
+        && !HARMLESS_WHEN_LATE.matcher(call.uri().getRawPath()).matches();
   }
 
   /** One attempt at a reply that is read line by line. */

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.client.BoundedTry;
 import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
@@ -93,7 +94,10 @@ record Admin(FleetDir dir) {
               .timeout(PATIENCE)
               .method(method, BodyPublishers.ofString(body));
       try {
-        HttpResponse<String> reply = http.send(request.build(), BodyHandlers.ofString());
+        HttpResponse<String> reply =
+            method.equals("GET")
+                ? http.send(request.build(), BodyHandlers.ofString())
+                : BoundedTry.send(http, request.build(), BodyHandlers.ofString());
         if (reply.statusCode() / 100 == 2) {
           return Json.MAPPER.readTree(reply.body());
         }

@@ -282,6 +282,9 @@ public final class Api {
       Function<R, Health> health,
       Function<R, ObjectNode> details) {
     return exchange -> {
+      exchange
+          .response()
+          .putHeader(CallDeadline.TIME_HEADER, Long.toString(System.currentTimeMillis()));
       var session = new Session<>(exchange, supervisor);
       if (session.ask(it -> it.catalog().trouble()).orElse(null) instanceof String stuck) {
         throw Problem.unavailable(stuck);
