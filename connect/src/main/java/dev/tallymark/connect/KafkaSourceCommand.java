@@ -125,7 +125,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     var partitions =
         new Partitions(
             admin,
-            kafka.consumer(reader),
+            reader,
             new TopicIds(kafka, admin, reader),
             new DepotWitness(client, reader),
             watch,
