@@ -30,4 +30,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The simulator's tests wait for these, which take minutes: side by side on a large machine. -->
+          <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <!-- Otherwise each fork would write jqwik's one file of earlier failures. -->
+            <jqwik.database>${project.build.directory}/jqwik-${surefire.forkNumber}</jqwik.database>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

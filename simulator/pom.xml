@@ -46,6 +46,10 @@
         <configuration>
           <!-- The seeds, the mutants and the squeezes take minutes each: side by side on a large machine. -->
           <forkCount>0.125C</forkCount>
+          <!-- Escape analysis is off because the compiler of JDK 25.0.3 can crash after it
+               (JDK-8376104), as it once did among the mutants' many classes. 60 seeds took no more
+               CPU without it. Remove the option once the JDK has the fix. -->
+          <argLine>${test.jvm} -XX:-DoEscapeAnalysis</argLine>
         </configuration>
       </plugin>
     </plugins>
