@@ -14,7 +14,7 @@ import java.util.List;
 /** The state that Raft replicates: the fleet, and what keeps a proposal from acting twice. */
 final class Ledger {
   /** Versions leap by this after a salvage, past any that were lost, so that none is used twice. */
-  static final long LEAP = 1_000_000;
+  static final long LEAP = VersionGap.LEAP;
 
   private static final int KEPT = 1024;
 

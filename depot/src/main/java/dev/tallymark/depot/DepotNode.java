@@ -74,7 +74,7 @@ public final class DepotNode implements Depot {
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
     LogEndReplies.serve(host, catalog, committed);
-    RevisionReport.serve(host, catalog, () -> false, (_, _) -> {});
+    RevisionReport.serve(host, catalog, () -> false, genesis.schemas()::digests, (_, _) -> {});
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }
@@ -192,6 +192,11 @@ public final class DepotNode implements Depot {
   public Optional<String> warning() {
     if (site != null && site.disclosure.hasWrongKey()) {
       return Optional.of("it lacks the fleet's blinding key, so it sends no rows");
+    }
+    if (genesis.schemas().disputed().isPresent()) {
+      return Optional.of(
+          "its log has another revision %d of the schema than the catalog, so it sends nothing that was added from there on"
+              .formatted(genesis.schemas().disputed().getAsInt()));
     }
     return site == null ? Optional.empty() : site.member.clockWarning();
   }

@@ -7,11 +7,13 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.question.Questions;
+import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
@@ -203,6 +205,11 @@ public interface Tally {
   default void add(Catalog asCaller, Change.AddProgram add, Consumer<Replacements.Added> done) {
     asCaller.propose(
         add, outcome -> done.accept(new Replacements.Added(outcome, Optional.empty())));
+  }
+
+  /** Calls back once, and says whether the schema may gain its last addition. */
+  default void checkAddition(SchemaChanges next, Consumer<LostAdditions.Objections> done) {
+    done.accept(LostAdditions.Objections.NONE);
   }
 
   /** Gives programs and static relations new versions. */

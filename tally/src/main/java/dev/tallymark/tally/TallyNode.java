@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
@@ -31,6 +32,7 @@ import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
+import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.DrainCheck;
@@ -87,6 +89,7 @@ public final class TallyNode implements Tally {
   private final Questions questions;
   private final RestartRecovery recovery;
   private final Witnesses witnesses;
+  private final LostAdditions lostAdditions;
   private final Isolation isolation;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
@@ -151,6 +154,7 @@ public final class TallyNode implements Tally {
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
     witnesses = new Witnesses(host, catalog);
+    lostAdditions = new LostAdditions(catalog, witnesses);
     recovery =
         new RestartRecovery(
             host.clock(),
@@ -265,6 +269,11 @@ public final class TallyNode implements Tally {
   @Override
   public boolean isKnownToBeRemoved(Deployment program) {
     return witnesses.haveSeenRemoved(program.origin());
+  }
+
+  @Override
+  public void checkAddition(SchemaChanges next, Consumer<LostAdditions.Objections> done) {
+    lostAdditions.check(next, done);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.disclose.KeyCheck;
 import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.engine.token.TokenCipher;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -130,6 +132,10 @@ final class Feed {
   /** A feed reads by one revision of the schema, and another feed takes over for the next. */
   int schemaRevision() {
     return genesis.schema().revision();
+  }
+
+  OptionalInt disputedRevision() {
+    return genesis.schemas().disputed();
   }
 
   void follow(Fleet newer) {
@@ -295,11 +301,13 @@ final class Feed {
       log.contradictedBy(lacking.get());
       return false;
     }
+    OptionalInt disputed = genesis.schemas().disputedWith(order.schemaDigests());
+    Schema shared =
+        disputed.isPresent() ? genesis.schemas().before(disputed.getAsInt()) : genesis.schema();
     // A twin may have heard of a stream or a column before this node has. It will ask again.
     return !clashes(twin, order)
         && KeyCheck.passes(cipher, Blinding.of(order.fingerprint()), genesis.schema())
-        && order.rows().arrangements().stream()
-            .allMatch(one -> one.spec().isAllowedBy(genesis.schema()));
+        && order.rows().arrangements().stream().allMatch(one -> one.spec().isAllowedBy(shared));
   }
 
   private byte[] encodedLogEnd() {

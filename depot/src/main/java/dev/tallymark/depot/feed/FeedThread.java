@@ -156,7 +156,8 @@ final class FeedThread implements Readers {
 
   /** The node learns a schema before it hands over any entry or program that needs it. */
   private boolean hasOldSchema(Run current) {
-    return current.feed.schemaRevision() < setup.genesis().schema().revision();
+    return current.feed.schemaRevision() < setup.genesis().schema().revision()
+        || !current.feed.disputedRevision().equals(setup.genesis().schemas().disputed());
   }
 
   /** One life of the feed. It is the feed's clock, so that no timer outlives it. */

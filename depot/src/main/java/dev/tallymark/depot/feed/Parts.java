@@ -10,6 +10,7 @@ import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
@@ -340,7 +341,9 @@ final class Parts {
     fuel.spend(deployment.outline().isPresent() ? WORK_A_START : WORK_A_COMPILATION);
     Outline outline =
         deployment.outline().orElseGet(() -> Planned.of(deployment, works.genesis()).outline());
-    if (OutlineCheck.refusal(outline, works.genesis().schema()).orElse(null)
+    if (dispute(outline)
+            .or(() -> OutlineCheck.refusal(outline, works.genesis().schema()))
+            .orElse(null)
         instanceof String why) {
       suspended.put(deployment.id(), new Suspended(deployment.id(), why));
       lost.accept(deployment.id());
@@ -362,6 +365,17 @@ final class Parts {
       }
       fuel.spendOnBytes(part.bytes());
     }
+  }
+
+  /** Its plan may mean another column or stream than this depot's rows have in that place. */
+  private Optional<String> dispute(Outline outline) {
+    KnownSchema schemas = works.genesis().schemas();
+    return schemas.disputed().stream()
+        .filter(revision -> OutlineCheck.refusal(outline, schemas.before(revision)).isPresent())
+        .mapToObj(
+            "this depot's log has another revision %d of the schema than the catalog, and the program reads a relation that has grown since"
+                ::formatted)
+        .findFirst();
   }
 
   private void drop(Program program) {

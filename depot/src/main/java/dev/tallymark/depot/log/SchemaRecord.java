@@ -18,10 +18,14 @@ final class SchemaRecord {
   private int revision;
   private long position;
 
+  private int savedRevision;
+
   SchemaRecord(Disk disk, KnownSchema known) {
     this.known = known;
     if (disk.get(KEY) instanceof byte[] saved) {
-      known.learn(SchemaChanges.read(new In(saved)));
+      SchemaChanges changes = SchemaChanges.read(new In(saved));
+      known.learn(changes);
+      savedRevision = changes.revision();
     }
   }
 
@@ -30,10 +34,14 @@ final class SchemaRecord {
     known.learn(news);
     revision = news.revision();
     position = at;
-    if (revision > 0) {
+    // Where the catalog has another account, the log's first one must outlast each restart.
+    boolean isDisputed = known.disputed().isPresent();
+    if (revision > 0 && !(isDisputed && savedRevision >= known.disputed().getAsInt())) {
+      SchemaChanges kept = isDisputed ? news : known.changes();
       var out = new Out();
-      known.changes().write(out);
+      kept.write(out);
       batch.put(KEY, out.toBytes());
+      savedRevision = kept.revision();
     }
   }
 

@@ -5,24 +5,36 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * The revisions of the schema that one node has heard of. Any thread may use it.
  *
  * <p>A revision only adds, and is passed on only once the catalog has committed it. So a node takes
  * it from whatever brings it first: the catalog, a depot's log, or a twin's checkpoint.
+ *
+ * <p>A catalog that has lost a revision can give its number to another. A node that hears of both
+ * can no longer tell what its rows hold in the columns and streams that were added from there on.
  */
 public final class KnownSchema {
-  private record Known(SchemaChanges changes, List<Schema> revisions) {}
+  private record Known(SchemaChanges changes, List<Schema> revisions, List<Long> digests) {}
 
   private volatile Known known;
 
+  /** The first revision of which this node has heard two accounts. */
+  private volatile OptionalInt disputed;
+
+  /** The catalog brings the same changes again with each of its versions. */
+  private SchemaChanges lastHeard = SchemaChanges.NONE;
+
   public KnownSchema(Schema founding) {
-    this(new Known(SchemaChanges.NONE, List.of(founding)));
+    this(new Known(SchemaChanges.NONE, List.of(founding), List.of()), OptionalInt.empty());
   }
 
-  private KnownSchema(Known known) {
+  private KnownSchema(Known known, OptionalInt disputed) {
     this.known = known;
+    this.disputed = disputed;
   }
 
   public Schema founding() {
@@ -37,12 +49,45 @@ public final class KnownSchema {
     return known.changes;
   }
 
-  /** Does nothing unless they reach further than what it knows. */
+  /** The {@linkplain SchemaChanges#digests digests} of its additions. */
+  public List<Long> digests() {
+    return known.digests;
+  }
+
+  /** The first revision of which this node has heard two accounts. */
+  public OptionalInt disputed() {
+    return disputed;
+  }
+
+  /**
+   * The first revision that is disputed here, or that a node with these digests knows otherwise.
+   */
+  public OptionalInt disputedWith(List<Long> theirs) {
+    List<Long> own = known.digests;
+    IntStream differing =
+        IntStream.rangeClosed(1, Math.min(own.size(), theirs.size()))
+            .filter(revision -> !own.get(revision - 1).equals(theirs.get(revision - 1)));
+    return IntStream.concat(disputed.stream(), differing).min();
+  }
+
+  /** The last revision before a disputed one. */
+  public Schema before(int disputedRevision) {
+    List<Schema> revisions = known.revisions;
+    return revisions.get(Math.min(disputedRevision, revisions.size()) - 1);
+  }
+
+  /** Takes them only if they reach further than what it knows. */
   public synchronized void learn(SchemaChanges changes) {
+    if (changes.equals(lastHeard) || changes.equals(known.changes)) {
+      return;
+    }
+    List<Long> digests = changes.digests();
+    lastHeard = changes;
+    disputed = disputedWith(digests);
     if (changes.revision() > known.changes.revision()) {
       List<Schema> revisions = changes.revisions(founding());
       if (keepsProtection(revisions.getLast())) {
-        known = new Known(changes, revisions);
+        known = new Known(changes, revisions, digests);
       }
     }
   }
@@ -79,6 +124,9 @@ public final class KnownSchema {
         revision == 0
             ? SchemaChanges.NONE
             : new SchemaChanges(now.changes.source(), now.changes.additions().subList(0, revision));
-    return new KnownSchema(new Known(changes, now.revisions.subList(0, revision + 1)));
+    return new KnownSchema(
+        new Known(
+            changes, now.revisions.subList(0, revision + 1), now.digests.subList(0, revision)),
+        disputed);
   }
 }

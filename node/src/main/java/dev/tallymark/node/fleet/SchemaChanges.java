@@ -1,6 +1,8 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.SchemaAddition;
@@ -10,6 +12,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +51,32 @@ public record SchemaChanges(String source, List<SchemaAddition> additions) {
     var revisions = new ArrayList<>(List.of(founding));
     additions.forEach(added -> revisions.add(added.applyTo(revisions.getLast(), declared)));
     return List.copyOf(revisions);
+  }
+
+  /** One for each addition. Equal additions have equal digests, whatever text declares them. */
+  public List<Long> digests() {
+    if (additions.isEmpty()) {
+      return List.of();
+    }
+    Schema declared = Language.schema(new Source("schema.dl", source)).orElseThrow();
+    return additions.stream().map(added -> digestOf(added, declared)).toList();
+  }
+
+  private static long digestOf(SchemaAddition added, Schema declared) {
+    var out = new Out();
+    for (SchemaAddition.Columns columns : added.relations()) {
+      Relation relation = declared.find(columns.relation()).orElseThrow();
+      out.text(relation.name()).flag(relation.kind() instanceof Relation.Stream);
+      for (String name : columns.names()) {
+        int at = relation.columnNames().indexOf(name);
+        Column column = relation.columns().get(at);
+        out.text(name).text(column.type().name()).text(column.role().name());
+        out.list(
+            declared.layout(relation).defaultOf(at).stream().toList(),
+            (value, o) -> o.text(value.toString()));
+      }
+    }
+    return UUID.nameUUIDFromBytes(out.toBytes()).getLeastSignificantBits();
   }
 
   public void write(Out out) {

@@ -30,6 +30,9 @@ public record VersionGap(
     int schemaRevision,
     List<Long> tokens,
     Optional<List<Long>> undone) {
+  /** So many versions are left out when the voters go on from a copy, and not from their log. */
+  public static final long LEAP = 1_000_000;
+
   /** A merge whose node never returns must not make the catalog grow for ever. */
   private static final int MOST_UNDONE = 4_096;
 
@@ -45,6 +48,10 @@ public record VersionGap(
 
   public boolean contains(long version) {
     return after < version && version < resumedAt;
+  }
+
+  public boolean followsALostLog() {
+    return resumedAt - after > LEAP / 2;
   }
 
   boolean isOfTheSameSkipAs(VersionGap other) {

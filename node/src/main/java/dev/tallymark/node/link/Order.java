@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param furthest the most of the log that the twin's node has seen, which after a restart may be
  *     more than the twin has
  * @param fingerprint of the blinding key that the depot must have, if the catalog records one
+ * @param schemaDigests of the additions to the schema, as the twin knows them
  */
 public record Order(
     List<Long> programs,
@@ -24,10 +25,11 @@ public record Order(
     Coverage have,
     LogPoint furthest,
     RowOrder rows,
-    OptionalLong fingerprint) {
+    OptionalLong fingerprint,
+    List<Long> schemaDigests) {
   public Order(
       List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest, RowOrder rows) {
-    this(programs, reigns, have, furthest, rows, OptionalLong.empty());
+    this(programs, reigns, have, furthest, rows, OptionalLong.empty(), List.of());
   }
 
   public Order(List<Long> programs, Reigns reigns, Coverage have) {
@@ -48,11 +50,15 @@ public record Order(
   }
 
   public Order having(Coverage other) {
-    return new Order(programs, reigns, other, furthest, rows, fingerprint);
+    return new Order(programs, reigns, other, furthest, rows, fingerprint, schemaDigests);
   }
 
   public Order requiringKey(OptionalLong key) {
-    return new Order(programs, reigns, have, furthest, rows, key);
+    return new Order(programs, reigns, have, furthest, rows, key, schemaDigests);
+  }
+
+  public Order underSchema(List<Long> digests) {
+    return new Order(programs, reigns, have, furthest, rows, fingerprint, digests);
   }
 
   /** A quick test, which spares nearly every {@link #clashWith}. */
@@ -76,6 +82,9 @@ public record Order(
     rows.write(out);
     out.flag(fingerprint.isPresent());
     fingerprint.ifPresent(out::fixed);
+    if (!schemaDigests.isEmpty()) {
+      out.list(schemaDigests, (digest, o) -> o.fixed(digest));
+    }
     return out.toBytes();
   }
 
@@ -92,6 +101,7 @@ public record Order(
         Coverage.read(in),
         LogPoint.read(in),
         RowOrder.read(in),
-        in.flag() ? OptionalLong.of(in.fixed()) : OptionalLong.empty());
+        in.flag() ? OptionalLong.of(in.fixed()) : OptionalLong.empty(),
+        in.hasMore() ? in.list(In::fixed) : List.of());
   }
 }

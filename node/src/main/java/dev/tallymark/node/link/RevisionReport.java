@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -31,23 +32,36 @@ public record RevisionReport(
    * @param openSites how many sites may still take facts
    * @param atOpenSite whether the node is at one of those
    * @param current whether the node's disk is known not to be an old one
+   * @param schemaDigests of the additions to the schema that the node knows, from its log too
    */
-  public record Contents(ProgramSet origins, long openSites, boolean atOpenSite, boolean current) {
-    private static Contents of(Fleet fleet, Host host) {
+  public record Contents(
+      ProgramSet origins,
+      long openSites,
+      boolean atOpenSite,
+      boolean current,
+      List<Long> schemaDigests) {
+    private static Contents of(Fleet fleet, Host host, List<Long> schemaDigests) {
       List<Site> open = fleet.sites().values().stream().filter(Site::isOpen).toList();
       return new Contents(
           ProgramSet.of(fleet.programs().values().stream().map(Deployment::origin).toList()),
           open.size(),
           open.stream().anyMatch(site -> site.nodes().contains(host.name())),
-          host.disk().isKnownToBeCurrent());
+          host.disk().isKnownToBeCurrent(),
+          schemaDigests);
     }
 
     private void write(Out out) {
       origins.write(out).natural(openSites).flag(atOpenSite).flag(current);
+      out.list(schemaDigests, (digest, o) -> o.fixed(digest));
     }
 
     private static Contents read(In in) {
-      return new Contents(ProgramSet.read(in), in.natural(), in.flag(), in.hasMore() && in.flag());
+      return new Contents(
+          ProgramSet.read(in),
+          in.natural(),
+          in.flag(),
+          in.hasMore() && in.flag(),
+          in.hasMore() ? in.list(In::fixed) : List.of());
     }
   }
 
@@ -60,6 +74,7 @@ public record RevisionReport(
       Host host,
       Catalog catalog,
       BooleanSupplier sure,
+      Supplier<List<Long>> schemaDigests,
       BiConsumer<String, RevisionReport> replies) {
     host.network()
         .listen(
@@ -81,7 +96,7 @@ public record RevisionReport(
               } else if (fleet.tallies().contains(from)) {
                 Optional<Contents> contents =
                     in.hasMore() && in.flag()
-                        ? Optional.of(Contents.of(fleet, host))
+                        ? Optional.of(Contents.of(fleet, host, schemaDigests.get()))
                         : Optional.empty();
                 byte[] reply =
                     new RevisionReport(

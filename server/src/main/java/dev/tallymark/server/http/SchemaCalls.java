@@ -19,6 +19,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.LostAdditions;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -71,7 +72,7 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
           if (next.equals(before)) {
             reply(session);
           } else {
-            propose(session, next, () -> compare(session, source, tries - 1));
+            checkDepots(session, next, () -> compare(session, source, tries - 1));
           }
         });
   }
@@ -101,6 +102,29 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                 .formatted(relation.name(), StaticCalls.MAX_ROWS_BYTES >> 20, rows));
       }
     }
+  }
+
+  private void checkDepots(Session<Tally> session, SchemaChanges next, Runnable overtaken) {
+    session.<LostAdditions.Objections>await(
+        (machines, done) -> machines.role().checkAddition(next, done),
+        objections -> {
+          if (objections.equals(LostAdditions.Objections.NONE)) {
+            propose(session, next, overtaken);
+          } else if (session.ask(it -> it.catalog().current().schema().revision())
+              >= next.revision()) {
+            overtaken.run();
+          } else if (!objections.holders().isEmpty()) {
+            throw new Problem(
+                409,
+                "Nothing was changed. The catalog has lost revision %d of the schema, and %s may hold facts under it. Make that addition again first, as it was and on its own. `GET /v1/schema` there shows it."
+                    .formatted(next.revision(), objections.holders().getFirst()));
+          } else {
+            throw new Problem(
+                503,
+                "Nothing was changed. The catalog was rebuilt, and may have lost an addition to the schema that one of these depots has: %s. Try again once each has replied or is written off."
+                    .formatted(String.join(", ", objections.unheard())));
+          }
+        });
   }
 
   private void propose(Session<Tally> session, SchemaChanges next, Runnable overtaken) {

@@ -48,6 +48,7 @@ public final class Witnesses {
         host,
         catalog,
         () -> sure,
+        List::of,
         (from, report) -> {
           if (rounds.get(report.round()) instanceof BiConsumer<String, RevisionReport> round) {
             round.accept(from, report);
@@ -267,7 +268,7 @@ public final class Witnesses {
    * Any two nodes of the site may have been its pair when a fence was saved, and one that was left
    * out may not know.
    */
-  private static boolean includeAMember(Set<String> heard, Site site) {
+  static boolean includeAMember(Set<String> heard, Site site) {
     return site.nodes().stream().filter(node -> !heard.contains(node)).count() < 2;
   }
 

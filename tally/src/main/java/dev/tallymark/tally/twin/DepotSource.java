@@ -324,6 +324,7 @@ final class DepotSource implements Inlink.Receiver {
             context.furthest.of(depot),
             context.rows.order(depot))
         .requiringKey(context.owner.keyFingerprint())
+        .underSchema(context.schemas.digests())
         .encode();
   }
 

@@ -281,7 +281,8 @@ final class Frontier implements DepotSource.Owner {
     ProgramSet running = some.intersection(programs);
     Coverage have = coverage(depot).retain(running);
     return new Order(running, reigns, have, furthest.of(depot), RowOrder.NONE)
-        .requiringKey(keyFingerprint());
+        .requiringKey(keyFingerprint())
+        .underSchema(context.schemas().digests());
   }
 
   ProgramSet stranded(String depot) {
