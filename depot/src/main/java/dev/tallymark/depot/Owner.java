@@ -109,7 +109,9 @@ final class Owner {
 
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
-    if (log.length() == 0 && !genesis.fleet().sites().containsKey(depot)) {
+    if (genesis.isClosedByClients()) {
+      recordListing();
+    } else if (log.length() == 0 && !genesis.fleet().sites().containsKey(depot)) {
       adoptFleetsClock();
     }
     closeAll(joinedAt);
@@ -121,11 +123,20 @@ final class Owner {
     catalogChanged();
   }
 
-  /** The fleet may have left its founding clock. A depot that is configured otherwise stays so. */
+  /**
+   * A later owner may be on a host that lacks the list. The setting keeps revision 0, which the
+   * catalog is not told of, so a listed depot has no more say in the fleet's clock than before.
+   */
+  private void recordListing() {
+    if (genesis.foundingAllowanceMillis().isPresent() && log.clockSetting(log.length()).isEmpty()) {
+      lead.append(List.of(clockSetting(log, genesis)));
+    }
+  }
+
+  /** The fleet may have left its founding clock. */
   private void adoptFleetsClock() {
     OptionalLong present = ClosingClock.allowanceForNewcomer(catalog.current(), genesis);
-    if (genesis.closeAllowanceMillis().equals(genesis.foundingAllowanceMillis())
-        && !present.equals(genesis.closeAllowanceMillis())) {
+    if (!present.equals(genesis.closeAllowanceMillis())) {
       lead.append(List.of(new Entry.ClockSetting(1, present)));
     }
   }

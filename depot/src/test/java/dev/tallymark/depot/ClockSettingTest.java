@@ -10,6 +10,7 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -57,6 +58,44 @@ class ClockSettingTest {
     rig.site.forEach(member -> rig.catalog.setCutOff(member.name(), false));
     rig.world.run(10_000);
     assertThat(rig.listed(Rig.DEPOT).status().clock()).contains(new ClosingClock(2, MANUAL));
+  }
+
+  @Test
+  void aListedDepotStaysManualOnHostsThatLackTheList() {
+    var rig = Rig.wall(0);
+    rig.site.forEach(member -> rig.listedAsManual.add(member.name()));
+    restart(rig);
+    long closed = rig.history.closedThrough();
+
+    rig.listedAsManual.clear();
+    restart(rig);
+    assertThat(rig.history.closedThrough()).isEqualTo(closed);
+    assertThat(rig.listed(Rig.DEPOT).status().clock()).as("its say in the fleet's").isEmpty();
+
+    set(rig, rig.a, WALL);
+    rig.world.run(2500);
+    assertFollowsTheClock(rig, 3000);
+  }
+
+  @Test
+  void aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock() {
+    var rig = Rig.manual(0);
+    set(rig, rig.a, WALL);
+    List<String> nodes = List.of("d001-a", "d001-b");
+    rig.listedAsManual.addAll(nodes);
+    rig.catalog.apply(new Change.AddSite("d001", nodes, "a hash"));
+    rig.startSite("d001", nodes);
+    rig.serving().world.run(30_000);
+
+    assertThat(rig.machine("d001-a").node().closeAllowanceMillis()).isEmpty();
+    assertThat(rig.history("d001").closedThrough())
+        .isEqualTo(rig.listed("d001").joinedAt().getAsLong());
+  }
+
+  private static void restart(Rig rig) {
+    rig.site.forEach(Machine::crash);
+    rig.site.forEach(Machine::start);
+    rig.serving().world.run(30_000);
   }
 
   @Test

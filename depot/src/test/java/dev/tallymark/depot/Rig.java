@@ -14,10 +14,12 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ final class Rig {
   final List<Machine<DepotNode>> site;
   final Machine<DepotNode> a;
   final Machine<DepotNode> b;
+
+  /** The nodes that find their depot listed as closed by its clients, when they next start. */
+  final Set<String> listedAsManual = new HashSet<>();
 
   private final Genesis genesis;
   private final Map<String, History> histories = new TreeMap<>();
@@ -72,7 +77,8 @@ final class Rig {
           world.start(
               name,
               host -> {
-                var node = new DepotNode(host, genesis, catalog.at(host));
+                Genesis own = listedAsManual.contains(name) ? genesis.closedByClients() : genesis;
+                var node = new DepotNode(host, own, catalog.at(host));
                 node.log().watch(() -> seen.follow(node.log()));
                 return node;
               }));

@@ -16,6 +16,7 @@ import java.util.zip.CRC32C;
  * @param fleet version 0 of the catalog
  * @param quotas the exception: no answer depends on them, so they may change between starts
  * @param foundingAllowanceMillis the fleet's own, also at a depot that its clients close
+ * @param isClosedByClients whether this node's depot is listed as one that its clients close
  */
 public record Genesis(
     KnownSchema schemas,
@@ -23,7 +24,8 @@ public record Genesis(
     OptionalLong closeAllowanceMillis,
     Fleet fleet,
     Quotas quotas,
-    OptionalLong foundingAllowanceMillis) {
+    OptionalLong foundingAllowanceMillis,
+    boolean isClosedByClients) {
   public Genesis {
     statics = statics instanceof KnownStatics ? statics : new KnownStatics(statics);
   }
@@ -48,7 +50,8 @@ public record Genesis(
         closeAllowanceMillis,
         fleet,
         quotas,
-        closeAllowanceMillis);
+        closeAllowanceMillis,
+        false);
   }
 
   public Genesis(
@@ -57,19 +60,19 @@ public record Genesis(
       OptionalLong closeAllowanceMillis,
       Fleet fleet,
       Quotas quotas) {
-    this(schemas, statics, closeAllowanceMillis, fleet, quotas, closeAllowanceMillis);
+    this(schemas, statics, closeAllowanceMillis, fleet, quotas, closeAllowanceMillis, false);
   }
 
   /** As a depot has it that is left to be closed by its clients, whatever the fleet's clock. */
   public Genesis closedByClients() {
     return new Genesis(
-        schemas, statics, OptionalLong.empty(), fleet, quotas, foundingAllowanceMillis);
+        schemas, statics, OptionalLong.empty(), fleet, quotas, foundingAllowanceMillis, true);
   }
 
   /** As all other nodes have it. */
   public Genesis asFounded() {
     return new Genesis(
-        schemas, statics, foundingAllowanceMillis, fleet, quotas, foundingAllowanceMillis);
+        schemas, statics, foundingAllowanceMillis, fleet, quotas, foundingAllowanceMillis, false);
   }
 
   /** The newest schema that this node has heard of. It can grow between two calls. */
@@ -107,7 +110,8 @@ public record Genesis(
         closeAllowanceMillis,
         fleet,
         quotas,
-        foundingAllowanceMillis);
+        foundingAllowanceMillis,
+        isClosedByClients);
   }
 
   /** The same with a schema that stays as it is now. */

@@ -86,7 +86,7 @@ record ClockCalls(
     if (listedAsManual && allowance.isPresent()) {
       throw new Problem(
           409,
-          "This depot is listed in config/manual-depots.txt, so its clients close it, and its clock would overtake them. Nothing was changed. To change that, take it off the list and restart its nodes.");
+          "This depot is listed in config/manual-depots.txt, so its clients close it, and its clock would overtake them. Nothing was changed. To change that, take it off the list, restart its nodes, and ask again.");
     }
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(

@@ -6,8 +6,8 @@ import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.TCPSSLOptions;
+import io.vertx.core.net.TrustOptions;
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -17,12 +17,15 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * A process's certificate, whose common name is the process's, and the authority that signs all of
@@ -112,10 +115,19 @@ public record Tls(String authority, String own) {
     throw new CertificateException("it has no whole " + kind);
   }
 
+  /** Judges the certificates of other nodes, by a clock that may be wrong. */
+  public X509TrustManager peerCheck(InstantSource clock) {
+    try {
+      return new PeerCheck(certificateIn(authority), Instant.ofEpochMilli(issuedAt()), clock);
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException("a certificate cannot be read: " + e.getMessage(), e);
+    }
+  }
+
   private void mutually(TCPSSLOptions options) {
     secure(options);
     options
-        .setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(authority)))
+        .setTrustOptions(TrustOptions.wrap(peerCheck(InstantSource.system())))
         .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"));
   }
 

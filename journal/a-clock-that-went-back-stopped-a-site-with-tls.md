@@ -1,0 +1,15 @@
+# With TLS, one clock that was years wrong stopped a site
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A member restarted with its clock two years back, as after a dead battery. It opened no connection, its site took no facts, and its log did not say why. A clock three years ahead did the same.
+
+**Cause.** Each node checked the dates of the others' certificates by its own clock, and a certificate is valid from only a year before it is issued.
+
+**Fix.** `PeerCheck` makes the JDK's check at the latest of three times: the clock's, the issue of the node's own certificate, and the start of the other's. A clock that has gone back then changes nothing, and admits no certificate that had ended when the node's own was issued.
+
+**Test.** `WrongClockCertificatesTest`, whose first test fails if the check goes by the clock alone.
+
+**Cost.** None that we know of. The fleet's authority never signs a certificate for the future.
+
+**What is left.** A clock that is ahead of the certificates' end still cuts its node off, which now logs an error that names both cures. The node cannot tell that from certificates that have really ended, and to accept those would switch the check off (`aClockThatIsFarAheadChangesNothing`).

@@ -1,0 +1,14 @@
+# A depot that its clients close began to close by the clock
+
+**Found by** a tester of the operator's tools, in two ways.
+
+**How it showed.** A depot was listed in `config/manual-depots.txt` on its hosts, and its Kafka source closed it. After `move-node`, or once a new spare had become its owner, it closed by the clock, over records that were still in Kafka. `missing` gave a final alert for a parcel that had been delivered.
+A listed newcomer did the same with no fault, in a fleet that was founded with a manual clock and had gone over to the wall clock.
+
+**Cause.** The listing lived only in each host's file, and a new host gets the founder's `config/`. And a newcomer took itself for unlisted if its clock was the founding one, which a manual founding makes true of all.
+
+**Fix.** A listed owner puts a manual setting in its log, if that has none. So the setting holds for every later owner, and is in backups. A node now knows outright whether it is listed.
+
+**Tests.** `ClockSettingTest`: `aListedDepotStaysManualOnHostsThatLackTheList` and `aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock`. Each has a mutant.
+
+**Cost.** A depot that is taken off the list stays manual until `depot clock wall` is run, since that cannot be told from a host that lacks the list. Such a host also does not refuse that command. The entry is of a kind that older builds read.

@@ -1,0 +1,21 @@
+# A lost addition to the schema lent its values to the next one
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** `weight` was added while d001 was down, and d000 stored a scan that weighed 42. All tally nodes then lost their disks while d000 was down, and went on from d001's copy of the catalog.
+The admin added `fee`. A program over `fee` gave the final answer 42 for that scan, and d000 refused every scan with a fee. Every node called itself healthy.
+
+**Cause.** Revisions of the schema were compared by number alone, and rows and plans name a column by its place. Nothing asked the depots what they had under the next number.
+
+**Fix.** Each addition has a digest of its names, types, roles and defaults.
+- Once the catalog has had doubts about its changes, `PUT /v1/schema` first asks the open sites (`LostAdditions`). If one has another addition under that number, the call gets 409, and the lost addition must be made again first. If the voters had lost their log, the first addition after that needs a reply from each open site.
+- Where the number is used again all the same, the depot knows it: from its log and the catalog (`KnownSchema.disputed`), or from the digests in a twin's order. It then sends no column or stream that was added from that revision on, and its health has a warning.
+
+**Tests.** `LostAdditionTest`. Each of the three guards has a mutant.
+
+**Cost.** After the voters have lost their log, the schema cannot grow until each open site has replied to that tally node once. After any other doubt, an addition takes up to 1.5 s longer while a depot's node is silent.
+Orders and the replies to a roll call gain eight bytes for each addition, which older builds ignore.
+
+**What is left.** If all voters went back to old disks, which looks like an ordinary restart, and the depot is silent during the next addition, the number is used again. We did not make every addition after a restart wait for all depots.
+That depot then refuses facts with the new column, and suspends each later program that reads the grown relation there. A program that reads the new column from an arrangement holds up its lane until it is deleted.
+No answer is wrong, but nothing cures the depot (`aDepotWithTheLostAdditionServesTheLaterOne`). A cure would have to rewrite its log.
