@@ -167,7 +167,9 @@ public final class Why {
         return byEarlierVersion(probe, probe.stamp(outcome.rows()), output, row, log);
       }
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
-      if (answers.isEmpty()) {
+      if (!answers.isEmpty()) {
+        answers = confirmed(answers, output, log);
+      } else {
         DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
         covered = outcome.covered();
         unreachable.addAll(logs.silent());
@@ -198,6 +200,28 @@ public final class Why {
     return derived(output, answers, tree);
   }
 
+  /** A probe lacks the facts of a site that is written off, which may have refuted its rows. */
+  private List<List<Term>> confirmed(List<List<Term>> probed, Relation output, LoggedAnswers log) {
+    List<String> lost =
+        fleet.sites().values().stream().filter(Site::isWrittenOff).map(Site::depot).toList();
+    if (lost.isEmpty() || !probes.compute(() -> subject.mayBeUndecided(output.name()))) {
+      return probed;
+    }
+    List<List<Term>> given = log.find(Long.MAX_VALUE, MAX_ANSWERS + 1);
+    if (!given.isEmpty()) {
+      return given;
+    }
+    String doubt =
+        "The facts that are left derive this row, but the program may also have had those of %s, which are lost."
+            .formatted(String.join(", ", lost));
+    throw log.progress() < derivedAt
+        ? new QuestionFailed(
+            QuestionFailed.Kind.UNAVAILABLE,
+            doubt + " Ask again when `progress` has reached " + derivedAt + ".")
+        : new QuestionFailed(
+            QuestionFailed.Kind.REFUSED, doubt + " It is not among the answers that are kept.");
+  }
+
   /** This version derives the row in the time of an earlier one, whose rules decide it there. */
   private Explanation byEarlierVersion(
       VerdictProbe probe,
@@ -222,7 +246,8 @@ public final class Why {
             .rows();
     if (isDerivedByThisVersion(probe, later)) {
       derivedAt = probe.stamp(later);
-      return derived(output, probe.answers(later), new ProofTree(subject, ticks()));
+      return derived(
+          output, confirmed(probe.answers(later), output, log), new ProofTree(subject, ticks()));
     }
     if (later.size() > MAX_VERDICT_ROWS) {
       throw tooMany("candidates");
