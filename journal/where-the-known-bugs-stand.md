@@ -99,7 +99,7 @@ The worst were [an old disk that erased a restored site's facts](an-old-disk-era
 - Halfway through an upgrade, some replacements got 503 for too few depots, although all were up.
 - A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
 
-A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. That is not mended yet.
+A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. [That of `VersionModels` is mended.](the-simulator-excused-rows-for-unread-tables.md)
 
 ## What has not been checked
 

@@ -76,7 +76,7 @@ final class Judge {
     this.cluster = cluster;
 
     this.program = program;
-    models = new VersionModels(cluster, workload, program);
+    models = new VersionModels(cluster, workload.statics(), program);
     seals = new Seals(cluster);
   }
 

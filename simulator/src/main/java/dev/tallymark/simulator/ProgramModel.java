@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ final class ProgramModel {
   private final Map<List<Object>, List<String>> gaps = new HashMap<>();
   private @Nullable Plan inOneProcess;
   private @Nullable Model lastModel;
+  private @Nullable Set<String> staticsRead;
 
   ProgramModel(
       Cluster cluster,
@@ -119,6 +121,17 @@ final class ProgramModel {
   List<String> outputsWithGap(ProgramModel next, long until) {
     return gaps.computeIfAbsent(
         List.of(next, until), _ -> new Boundary(analysis(), next.analysis(), until).withGap());
+  }
+
+  /** The static relations that its outputs depend on. */
+  Set<String> staticsRead() {
+    if (staticsRead == null) {
+      staticsRead = new TreeSet<>();
+      for (String table : ScopedProgram.staticsReadBy(analysis())) {
+        staticsRead.add(RunScope.relationOf(table));
+      }
+    }
+    return staticsRead;
   }
 
   private Analysis analysis() {

@@ -39,15 +39,16 @@ final class VersionModels {
       String source, int schemaRevision, Map<String, List<List<Object>>> statics) {}
 
   private final Cluster cluster;
-  private final Workload workload;
+  private final Map<String, List<List<Object>>> foundingTables;
   private final Deployment program;
   private final Map<Meaning, ProgramModel> models = new HashMap<>();
   private @Nullable List<Stretch> stretches;
   private @Nullable List<HandedOver> handedOver;
 
-  VersionModels(Cluster cluster, Workload workload, Deployment program) {
+  VersionModels(
+      Cluster cluster, Map<String, List<List<Object>>> foundingTables, Deployment program) {
     this.cluster = cluster;
-    this.workload = workload;
+    this.foundingTables = foundingTables;
     this.program = program;
   }
 
@@ -138,7 +139,7 @@ final class VersionModels {
         model.coveredBy(start).contains(row)
             && !model.givenBetween(start, until).contains(row)
             && !wasOpenAtAnEnd(row, start)
-            && !wasOpenUnderAnEarlierTable(row, model, from, start);
+            && !wasOpenUnderAnEarlierTable(row, model, from, start, until);
     if (model.coveredBy(Time.NEVER).contains(row)) {
       // It follows from tables alone, so it is the version's if that is ever in force.
       return beginningOf(number) < until;
@@ -154,21 +155,26 @@ final class VersionModels {
                 one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
   }
 
-  /** The same for a table that was replaced by the program's start. */
-  private boolean wasOpenUnderAnEarlierTable(Row row, ProgramModel model, long from, long start) {
+  /**
+   * The same for a table that was replaced by the program's start, and makes the row final within
+   * the version's time.
+   */
+  private boolean wasOpenUnderAnEarlierTable(
+      Row row, ProgramModel model, long from, long start, long until) {
     List<Stretch> earlier = beforeStart();
     return !earlier.isEmpty()
         && model.coveredBy(Math.max(from, earlier.getLast().through)).contains(row)
-        && earlier.stream()
-            .anyMatch(one -> one.model.givenBetween(start, Time.FOR_EVER).contains(row));
+        && earlier.stream().anyMatch(one -> one.model.givenBetween(start, until).contains(row));
   }
 
-  /** The stretches that the first source would have had under the tables before its start. */
+  /** The stretches that the first source would have had under its own earlier tables. */
   private List<Stretch> beforeStart() {
     Fleet fleet = lastFleet();
     Map.Entry<Long, ProgramVersion> first = sources().firstEntry();
     var times = new TreeSet<>(Set.of(Time.NEVER));
-    fleet.revisions().tables().values().forEach(table -> times.add(table.from()));
+    for (String relation : model(first.getValue(), Time.NEVER, fleet).staticsRead()) {
+      fleet.revisions().tablesOf(relation).forEach(table -> times.add(table.from()));
+    }
     times.tailSet(first.getKey(), false).clear();
     return times.headSet(times.last()).stream()
         .map(
@@ -265,7 +271,7 @@ final class VersionModels {
   }
 
   private ProgramModel model(ProgramVersion version, long after, Fleet fleet) {
-    var statics = new TreeMap<>(workload.statics());
+    var statics = new TreeMap<>(foundingTables);
     for (StaticTable table : fleet.revisions().tables().values()) {
       if (table.from() <= after) {
         statics.put(table.relation(), table.rows().unpack().stream().map(Values::decode).toList());
