@@ -14,9 +14,13 @@ Questions use that, and programs do for the tables before their `start`. The ver
 
 **Cost.** If such a program's text is replaced later, the new text takes over from the program's versions, and no longer from the tables before its `start`. That matters only for a row that those versions were not waiting on.
 
-**What is left.** If the row does not show the time, as in `late(p, t)` with a wait until `due`, every earlier table still stays in the plan, and about 120 are refused. A `@KnownBug` test pins that growth.
+**If the row does not show the time,** as in `late(p, t)` with a wait until `due`, every earlier table must stay in the plan, and about 120 were still refused.
 We tried the wider rule that a table hands nothing over if no wait's time depends on a table. It loses rows. Two scans of one parcel at one time can have different depots and different `due` times. If the old table lists the depot with the late one, and the new table the other, the row falls between them. `aRowThatDoesNotTellItsWaitIsStillTakenOver` shows that row.
-A fix must compare the tables' rows, or evaluate all the earlier tables in one copy of the rules. Neither was built.
+So `TablePeriods` evaluates over eight such tables in one copy of the rules. Each relation that differs between them gets a column for the period, and a rule joins only rows of one period.
+`ManyTablesTest` shows that this hands over the same rows as a copy for each. `StartAfterManyTablesTest` now counts the negations in the plan, and no longer the tables that it names, since it must name them all.
+
+Planning took 0.14 of a draft's budget for 130 tables, 0.48 for 400 and 1.7 for 1,000. A question has three drafts, so by that trend about 1,400 tables would still be refused. Each fact is still joined with every later one of those tables, and the plan grows by about 700 bytes for each.
+A wait for all the depots that a table of several columns lists keeps a copy for each table. If such a table is empty, every depot is awaited, and one copy could not say that. A `@KnownBug` test pins that growth.
 
 **A wrong sentence.** The warning about a gap said that `ask` finds such rows. That holds after a new text, since a question has only one. At a new table `Ask` uses the same `Boundary` and `Handover` as a program, and has the same gap. The warning and the README now say so.
 

@@ -172,12 +172,12 @@ public final class Compiler {
       return own.then(analysis -> Result.of(new Run(analysis, analysis, startPoint), List.of()));
     }
     var handover = new Handover(own.orElseThrow(), startPoint);
+    Program later = own.orElseThrow().program();
     for (Predecessor one : scope.predecessors()) {
-      var itsScope = new RunScope(Time.FOR_EVER, one.tables(), List.of());
       // If this build refuses the old rules, it cannot tell what they derive.
       check
           .apply(one)
-          .then(old -> Analyzer.analyze(ScopedProgram.of(old, itsScope)))
+          .then(old -> Analyzer.analyze(ScopedProgram.before(later, old, one)))
           .value()
           .ifPresent(old -> handover.add(one, old));
     }

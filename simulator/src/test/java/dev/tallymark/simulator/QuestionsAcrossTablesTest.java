@@ -135,7 +135,6 @@ class QuestionsAcrossTablesTest {
 
   /** Both tables give the rule the same bindings, so no row can fall between them. */
   @Test
-  @KnownBug("the look-back of a fixed window")
   void aTableThatChangesNoRowAddsNothingToTheLookBack() {
     putPatience(1, 130);
     scanEveryHour(100, 160);
@@ -150,6 +149,17 @@ class QuestionsAcrossTablesTest {
                         lost, Optional.of(StartPoint.at(141 * HOUR)), OptionalLong.empty())))
         .as("the look-back of a fixed window")
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void anEarlierTableHandsItsRowsOverThoughItsRelationIsAnOutput() {
+    putPatience(5, 130);
+    scanEveryHour(115, 160);
+
+    Ask ask = start(MISSING + ".output patience");
+
+    assertThat(fleet.finish(ask).stream().map(row -> row.get(1)))
+        .containsAll(hours(115, 155).stream().map(String::valueOf).toList());
   }
 
   private Ask start(String source) {

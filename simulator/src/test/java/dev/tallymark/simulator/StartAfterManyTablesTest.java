@@ -3,8 +3,12 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.question.Ask;
@@ -16,6 +20,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader with a start evaluates only the earlier tables that may still owe it a row. */
 class StartAfterManyTablesTest {
@@ -77,16 +83,57 @@ class StartAfterManyTablesTest {
     assertThat(parcelsOf(askAfterTheTables(DUE_NOT_IN_ROW))).containsExactly("twice");
   }
 
-  /** A plan that grows with each table is refused after about 120 of them. */
+  /** A plan with a copy of the rules for each table is refused after about 120 of them. */
   @Test
-  @KnownBug("the earlier tables in the plan")
   void thePlanForARowThatDoesNotTellItsWaitDoesNotGrowWithEachTable() {
     scan("open", "d000", 1, 150);
     putManyTables();
 
-    assertThat(askAfterTheTables(DUE_NOT_IN_ROW).covered().scope().predecessors())
-        .as("the earlier tables in the plan")
+    Ask ask = askAfterTheTables(DUE_NOT_IN_ROW);
+
+    assertThat(negationsOf(DUE_NOT_IN_ROW, ask))
+        .as("the negations in the plan")
         .hasSizeLessThan(TABLES);
+    assertThat(parcelsOf(ask)).containsExactly("open");
+  }
+
+  @Test
+  @KnownBug("the negations in the plan")
+  void norDoesThePlanForAWaitThatListsAWholeTable() {
+    String source =
+        DUE_NOT_IN_ROW.replace("at: u},", "depot: e, at: u}, listed(e, _),")
+            + ".decl listed(depot: symbol, rank: number) listed(d, 1) :- hub(d).";
+    putManyTables();
+
+    assertThat(negationsOf(source, askAfterTheTables(source)))
+        .as("the negations in the plan")
+        .hasSizeLessThan(TABLES);
+  }
+
+  /** Only the founding table lists d000, and it was in force for the first two scans alone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".output hub"})
+  void aRowIsTakenOverFromTheEarliestOfManyTables(String furtherOutput) {
+    scan("twice", "d000", 1, 150);
+    scan("twice", "d001", 1, 2);
+    scan("too late", "d000", 4, 150);
+    scan("too late", "d001", 4, 5);
+    for (int hour = 3; hour < 3 + TABLES; hour++) {
+      putHubs(hour, "planned " + hour);
+    }
+    putHubs(20, "d001");
+
+    assertThat(parcelsOf(askAfterTheTables(DUE_NOT_IN_ROW + furtherOutput)))
+        .filteredOn(value -> !value.equals("d001"))
+        .containsExactly("twice");
+  }
+
+  private List<Analysis.Verdict> negationsOf(String source, Ask ask) {
+    return Compiler.compile(
+            fleet.schema(), new Source("p", source), new Layout.Fleet(1), ask.covered())
+        .orElseThrow()
+        .analysis()
+        .points();
   }
 
   private Ask askAfterTheTables(String source) {

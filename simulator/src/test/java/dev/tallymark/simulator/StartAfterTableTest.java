@@ -77,6 +77,23 @@ class StartAfterTableTest {
     assertThat(parcelsOf(program)).contains("open", "open for long", "own");
   }
 
+  /** The founding table puts d000 in no region, so the longer wait applies. */
+  @Test
+  void theyComeFromAFoundingTableWhoseRelationIsAnOutput() {
+    String outsideRegions =
+        """
+        .output region
+        o(p, t) :- scan{parcel: p, depot: d, at: t}, !region(d, _),
+            !{ scan{parcel: p, at: u}, t < u, u <= t + 5h }.
+        """;
+    Deployment program = ann.deploy("p", MISSING + outsideRegions);
+    fleet.scan("open", "d000", 17 * HOUR, "arrive");
+    assertThat(ann.putRegion("2h", 20 * HOUR)).isEqualTo(done(20 * HOUR, "p"));
+    close(100);
+
+    assertThat(ann.rowsAt("t0", program)).contains("open v2");
+  }
+
   @Test
   void aTableWhoseWaitsAreOverIsNotEvaluated() {
     ann.putRegion("south", 10 * HOUR);

@@ -193,7 +193,8 @@ public final class Boundary {
     return rules;
   }
 
-  private long lastDated() {
+  /** No row of a dated output that is handed over is stamped later. */
+  long lastDated() {
     return dated.values().stream().reduce(until, Math::max);
   }
 

@@ -17,6 +17,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,20 @@ public final class Handover {
   private static final String OPEN = "open/";
   private static final String EARLY = "early/";
 
+  /**
+   * Earlier tables whose waits have no known end never leave the plan. Up to so many get a copy of
+   * the rules each, whose joins are the program's own. More {@linkplain TablePeriods share one}.
+   */
+  private static final int MOST_COPIES = 8;
+
+  /** A predecessor, with the rules that its outputs use, and the prefix of their copies. */
+  private record Earlier(
+      Predecessor predecessor,
+      Analysis analysis,
+      List<Rule> used,
+      Boundary boundary,
+      String prefix) {}
+
   /** The output has the rows that are in both of these relations. */
   private record Meeting(String output, String open, String early) {}
 
@@ -48,6 +63,10 @@ public final class Handover {
   private final List<Meeting> meetings = new ArrayList<>();
   private final Map<String, String> ownNames = new LinkedHashMap<>();
   private final List<Predecessor> needed = new ArrayList<>();
+
+  /** By the outputs that are taken over, and the time by which those rows were final. */
+  private final Map<List<Object>, List<Earlier>> endlessTables = new LinkedHashMap<>();
+
   private boolean lacksSchema;
   private int padding;
 
@@ -74,6 +93,11 @@ public final class Handover {
     if (last <= startPoint.start()) {
       return;
     }
+    long first = boundary.firstCandidate();
+    List<String> others = withEarlyRows(boundary.waitedOn(), first, predecessor);
+    if (boundary.dated().isEmpty() && others.isEmpty() && first != Time.NEVER) {
+      return;
+    }
     List<Rule> used =
         ScopedProgram.withUsedRules(old.program(), old.program().relations(), old.program().rules())
             .rules();
@@ -81,20 +105,71 @@ public final class Handover {
       lacksSchema = true;
       return;
     }
-    String prefix = "before " + (needed.size() + 1) + "/";
     needed.add(predecessor);
-    addOldRules(old, used, prefix, last);
-    List<String> dated = boundary.dated();
-    List<String> others = boundary.waitedOn();
-    long first = boundary.firstCandidate();
+    var one = new Earlier(predecessor, old, used, boundary, "before " + needed.size() + "/");
+    if (predecessor.source().isEmpty()
+        && last == Time.FOR_EVER
+        && first == Time.NEVER
+        && boundary.lastDated() <= startPoint.start()
+        && TablePeriods.suit(old)) {
+      endlessTables
+          .computeIfAbsent(List.of(others, beginningAfter(predecessor)), _ -> new ArrayList<>())
+          .add(one);
+    } else {
+      takeOver(one, others, first, last);
+    }
+  }
+
+  private void takeOver(Earlier one, List<String> others, long first, long last) {
+    Analysis old = one.analysis;
+    Boundary boundary = one.boundary;
+    String prefix = one.prefix;
+    rules.addAll(oldRules(one, last));
     Stream.concat(
             boundary.datedRules(prefix + DATED + OPEN, relations).stream(),
             CandidateRules.of(
                 old, others, first, boundary.lastCandidate(), prefix + OPEN, relations)
                 .stream())
         .forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
-    giveWhatBothDerive(dated, Time.NEVER, predecessor, prefix + DATED);
-    giveWhatBothDerive(others, first, predecessor, prefix);
+    giveWhatBothDerive(boundary.dated(), Time.NEVER, one.predecessor, prefix + DATED);
+    giveWhatBothDerive(others, first, one.predecessor, prefix);
+  }
+
+  /** They differ only in their tables and their ends. */
+  private void takeOverAlike(List<Earlier> alike) {
+    Earlier latest =
+        alike.stream().max(Comparator.comparingLong(one -> one.predecessor.until())).orElseThrow();
+    List<String> outputs = latest.boundary.waitedOn();
+    if (alike.size() <= MOST_COPIES) {
+      alike.forEach(one -> takeOver(one, outputs, Time.NEVER, Time.FOR_EVER));
+      return;
+    }
+    List<TablePeriods.Period> periods =
+        alike.stream()
+            .map(one -> new TablePeriods.Period(one.predecessor, one.boundary.lastCandidate()))
+            .toList();
+    long last = periods.stream().mapToLong(TablePeriods.Period::lastCandidate).max().orElseThrow();
+    String prefix = latest.prefix;
+    List<Rule> old = oldRules(latest, Time.FOR_EVER);
+    List<Rule> open =
+        CandidateRules.of(latest.analysis, outputs, Time.NEVER, last, prefix + OPEN, relations)
+            .stream()
+            .map(rule -> adopted(rule, latest.analysis, prefix, Time.FOR_EVER))
+            .toList();
+    List<Rule> early = earlyRules(outputs, Time.NEVER, latest.predecessor, prefix);
+    rules.addAll(new TablePeriods(periods, prefix, relations).rulesFrom(old, open, early));
+    meet(outputs, prefix);
+  }
+
+  /** Leaves out the outputs of which this version had made no row final when it began. */
+  private List<String> withEarlyRows(List<String> outputs, long first, Predecessor old) {
+    return first == Time.NEVER
+        ? outputs
+        : outputs.stream().filter(new EarlyRows(own, first, beginningAfter(old))::mayBeIn).toList();
+  }
+
+  private long beginningAfter(Predecessor old) {
+    return Math.min(old.takenOverAt(), startPoint.start());
   }
 
   /**
@@ -103,11 +178,18 @@ public final class Handover {
    */
   private void giveWhatBothDerive(
       List<String> outputs, long first, Predecessor old, String prefix) {
-    long until = old.until();
-    long begins = Math.min(old.takenOverAt(), startPoint.start());
-    for (Rule rule : CandidateRules.of(own, outputs, first, until, prefix + EARLY, relations)) {
-      rules.add(ScopedProgram.renamed(finalBy(begins, rule), ownNames));
-    }
+    rules.addAll(earlyRules(outputs, first, old, prefix));
+    meet(outputs, prefix);
+  }
+
+  private List<Rule> earlyRules(List<String> outputs, long first, Predecessor old, String prefix) {
+    long begins = beginningAfter(old);
+    return CandidateRules.of(own, outputs, first, old.until(), prefix + EARLY, relations).stream()
+        .map(rule -> ScopedProgram.renamed(finalBy(begins, rule), ownNames))
+        .toList();
+  }
+
+  private void meet(List<String> outputs, String prefix) {
     outputs.forEach(
         output ->
             meetings.add(new Meeting(output, prefix + OPEN + output, prefix + EARLY + output)));
@@ -127,6 +209,8 @@ public final class Handover {
   }
 
   public Program program() {
+    endlessTables.values().forEach(this::takeOverAlike);
+    endlessTables.clear();
     var all = new ArrayList<>(rules);
     Program program = own.program();
     program.rules().forEach(rule -> all.add(ScopedProgram.renamed(rule, ownNames)));
@@ -156,8 +240,8 @@ public final class Handover {
         (sort, itsRules) -> {
           if (early.get(sort) instanceof List<Rule> ownRules) {
             String suffix = "/open in " + sort;
-            declare(meeting.open + suffix, own.program().relation(meeting.output));
-            declare(meeting.early + suffix, own.program().relation(meeting.output));
+            declare(meeting.open + suffix, requireNonNull(relations.get(meeting.open)));
+            declare(meeting.early + suffix, requireNonNull(relations.get(meeting.early)));
             made.addAll(withHead(meeting.open + suffix, itsRules));
             made.addAll(withHead(meeting.early + suffix, ownRules));
             made.add(join(meeting.output, meeting.open + suffix, meeting.early + suffix));
@@ -166,11 +250,22 @@ public final class Handover {
     return made;
   }
 
+  /** Both relations may have a further column for the period, which the output lacks. */
   private Rule join(String output, String one, String other) {
-    Rule first = ScopedProgram.copy(own.program().relation(output), one);
-    Rule second = ScopedProgram.copy(own.program().relation(output), other);
+    Rule plain = ScopedProgram.copy(own.program().relation(output), one);
+    List<Column> columns = requireNonNull(relations.get(one)).columns();
+    List<Term> row =
+        Stream.concat(
+                plain.head().arguments().stream(),
+                columns.stream()
+                    .skip(plain.head().arguments().size())
+                    .map(column -> new Variable(column.name(), column.type())))
+            .toList();
     return new Rule(
-        first.head(), List.of(first.body().getFirst(), second.body().getFirst()), first.span());
+        plain.head(),
+        List.of(
+            new Literal.Atom(one, row, plain.span()), new Literal.Atom(other, row, plain.span())),
+        plain.span());
   }
 
   private static List<Rule> withHead(String relation, List<Rule> rules) {
@@ -227,7 +322,9 @@ public final class Handover {
     return own.program().schema().find(RunScope.relationOf(input.name())).orElse(input);
   }
 
-  private void addOldRules(Analysis old, List<Rule> used, String prefix, long last) {
+  private List<Rule> oldRules(Earlier one, long last) {
+    Analysis old = one.analysis;
+    String prefix = one.prefix;
     for (Relation relation : old.program().relations().values()) {
       String name = relation.name();
       if (relation.kind() instanceof Relation.Derived) {
@@ -238,7 +335,7 @@ public final class Handover {
         relations.putIfAbsent(name, new Relation(name, columns, relation.kind(), relation.span()));
       }
     }
-    used.forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
+    return one.used.stream().map(rule -> adopted(rule, old, prefix, last)).toList();
   }
 
   private Rule adopted(Rule rule, Analysis old, String prefix, long last) {

@@ -44,6 +44,14 @@ public record RunScope(
     return relation + "@" + HexFormat.of().toHexDigits(digest);
   }
 
+  /**
+   * The name under which a plan reads a founding table, if an output that copies a later table has
+   * taken the relation's own. No scope lists it.
+   */
+  public static String foundingTable(String relation) {
+    return tableName(relation, 0);
+  }
+
   /** The name that the schema has for a table. Any other name is given back as it is. */
   public static String relationOf(String table) {
     if (table.indexOf('@') < 0) {

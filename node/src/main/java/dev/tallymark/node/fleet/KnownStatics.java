@@ -89,9 +89,13 @@ public final class KnownStatics extends AbstractMap<String, List<byte[]>> {
 
   @Override
   public @Nullable List<byte[]> get(@Nullable Object name) {
-    return name instanceof String table && !RunScope.relationOf(table).equals(table)
-        ? unpacked.computeIfAbsent(table, _ -> later(table).unpack())
-        : founding.get(name);
+    if (!(name instanceof String table) || RunScope.relationOf(table).equals(table)) {
+      return founding.get(name);
+    }
+    String relation = RunScope.relationOf(table);
+    return table.equals(RunScope.foundingTable(relation))
+        ? founding.getOrDefault(relation, List.of())
+        : unpacked.computeIfAbsent(table, _ -> later(table).unpack());
   }
 
   @Override
