@@ -193,6 +193,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
 - [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
 - [Many tables barred a reader with a start](many-tables-barred-a-reader-with-a-start.md)
+- [A fixed window was refused just after a table](a-fixed-window-was-refused-just-after-a-table.md)
+- [A founding table that was an output handed nothing over](a-founding-table-that-was-an-output-handed-nothing-over.md)
+- [The simulator excused rows for tables that a program does not read](the-simulator-excused-rows-for-unread-tables.md)
 - [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
 - [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
 - [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
@@ -201,6 +204,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
+- [The Kafka source passed what a restored depot lacked](the-kafka-source-passed-what-a-restored-depot-lacked.md)
 - [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
 - [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
 - [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)
