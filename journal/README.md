@@ -205,6 +205,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
 - [The Kafka source passed what a restored depot lacked](the-kafka-source-passed-what-a-restored-depot-lacked.md)
+- [A try that had been given up undid a later change](an-abandoned-try-undid-a-later-change.md)
+- [The clock took a depot from its Kafka source](the-clock-took-a-depot-from-its-kafka-source.md)
 - [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
 - [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
 - [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)

@@ -16,9 +16,12 @@ final class DepotWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DepotWitness.class);
   private static final long RENEW_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** Neither a topic nor a signature has this name. */
+  private static final String CLOSES = "/closes";
+
   private final DepotClient depot;
   private final String group;
-  private final Map<String, Uuid> written = new HashMap<>();
+  private final Map<String, String> written = new HashMap<>();
   private long renewedAt = System.nanoTime();
   private @Nullable Uuid signature;
   private boolean keepsSignature;
@@ -41,13 +44,27 @@ final class DepotWitness {
     return insist(() -> depot.sourceId(nameOf(topic)));
   }
 
+  /** While the depot has this note, it refuses to close by its own clock. */
+  void noteWhetherItCloses(boolean closes) throws InterruptedException {
+    if (closes) {
+      write(CLOSES, "yes");
+    } else if (read(CLOSES).isPresent()) {
+      write(CLOSES, "");
+      written.remove(CLOSES);
+    }
+  }
+
   void write(String topic, Uuid id) throws InterruptedException {
+    write(topic, id.toString());
+  }
+
+  private void write(String topic, String id) throws InterruptedException {
     written.put(topic, id);
-    if (!read(topic).equals(Optional.of(id.toString()))) {
+    if (!read(topic).equals(Optional.of(id))) {
       var _ =
           insist(
               () -> {
-                depot.noteSource(nameOf(topic), id.toString());
+                depot.noteSource(nameOf(topic), id);
                 return Optional.empty();
               });
     }
@@ -76,7 +93,7 @@ final class DepotWitness {
     }
     signature = Uuid.fromString(found);
     keepsSignature = true;
-    written.put(keyOf(found), signature);
+    written.put(keyOf(found), found);
     return true;
   }
 

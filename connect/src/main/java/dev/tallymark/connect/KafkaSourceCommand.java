@@ -116,18 +116,22 @@ final class KafkaSourceCommand implements Callable<Integer> {
     for (JsonNode schema : Delivery.insist(client::schemaAtEachNode).values()) {
       checkNode(schema);
     }
+    String reader = Objects.requireNonNullElse(group, "tallymark-" + depot);
+    var witness = new DepotWitness(client, reader);
+    witness.noteWhetherItCloses(closes != KafkaSource.Closes.NONE);
     if (closes != KafkaSource.Closes.NONE) {
+      // The depot may have been handed to its clock just before it had the note.
+      checkNode(Delivery.insist(client::schema));
       Thread.ofPlatform().daemon().start(() -> watchNodes(client));
     }
     Admin admin = kafka.admin();
-    String reader = Objects.requireNonNullElse(group, "tallymark-" + depot);
     var watch = new DepotWatch(fleet.depotNodes(depot));
     var partitions =
         new Partitions(
             admin,
-            reader,
+            kafka.consumer(reader),
             new TopicIds(kafka, admin, reader),
-            new DepotWitness(client, reader),
+            witness,
             watch,
             new TopicSettings(kafka.admin(), List.copyOf(streams.keySet())),
             kafka,

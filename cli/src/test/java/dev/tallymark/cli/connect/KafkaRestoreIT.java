@@ -57,6 +57,16 @@ class KafkaRestoreIT {
       assertThat(site.parcels("d000", "scan_late")).containsExactly("restarted 2");
 
       assertThat(site.start(line("deleted", "none")).lastWords()).contains("no longer has");
+
+      // The depot is not listed as manual, but it knows that a source closes it.
+      running.close();
+      Node depot = members.getFirst().as(site.cluster.adminToken());
+      String wall = "{\"mode\": \"wall\"}";
+      assertThat(depot.insist("PUT", "/v1/clock", wall).is(409).text()).contains("running//closes");
+      Site.eventually(
+          site.start(line("running", "none")),
+          "the depot to be free",
+          () -> depot.insist("PUT", "/v1/clock", wall).status() == 200);
     }
   }
 

@@ -9,6 +9,8 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,6 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads and changes how a depot closes: by the wall clock, or only when it is told to. */
 record ClockCalls(
     Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies, boolean listedAsManual) {
+  /** Ends the name of a note by which a source says that it closes the depot. */
+  private static final String CLOSES = "//closes";
+
   private static final int MAX_BODY_BYTES = 1 << 10;
   private static final long DEFAULT_ALLOWANCE_MILLIS = 5000;
   private static final long MAX_ALLOWANCE_MILLIS = Duration.ofDays(3650).toMillis();
@@ -88,10 +93,47 @@ record ClockCalls(
           409,
           "This depot is listed in config/manual-depots.txt, so its clients close it, and its clock would overtake them. Nothing was changed. To change that, take it off the list, restart its nodes, and ask again.");
     }
-    new Session<>(exchange, supervisor)
-        .<Depot.Reply>await(
-            (machines, done) -> machines.role().setClock(allowance, done),
-            reply -> reply(exchange, reply));
+    var session = new Session<>(exchange, supervisor);
+    Runnable change =
+        () ->
+            session.<Depot.Reply>await(
+                (machines, done) -> machines.role().setClock(allowance, done),
+                reply -> reply(exchange, reply));
+    if (allowance.isEmpty()) {
+      change.run();
+      return;
+    }
+    session.<Depot.Reply>await(
+        (machines, done) -> machines.role().readClock(done),
+        reply -> {
+          if (!(reply instanceof Depot.ClockState(var setting, _))) {
+            throw DepotCalls.problem(reply);
+          }
+          if (setting.allowanceMillis().isPresent()) {
+            change.run();
+          } else {
+            unlessASourceCloses(session, change);
+          }
+        });
+  }
+
+  private static void unlessASourceCloses(Session<Depot> session, Runnable then) {
+    session.<Optional<Map<String, String>>>await(
+        (machines, done) -> machines.role().noteSources(Map.of(), done),
+        notes -> {
+          notes
+              .orElseThrow(() -> Problem.unavailable("its site cannot confirm its log now"))
+              .forEach(
+                  (source, id) -> {
+                    if (source.endsWith(CLOSES) && !id.isEmpty()) {
+                      throw new Problem(
+                          409,
+                          "A Kafka source closes this depot, and its clock would overtake unread records. Nothing was changed. To change that, start the source with `--closes none`. If it is gone for good, PUT %s to /v1/sources here."
+                              .formatted(Json.object().put("source", source).put("id", "")));
+                    }
+                  });
+          then.run();
+        });
   }
 
   private OptionalLong allowance(JsonNode body) {
