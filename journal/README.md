@@ -255,6 +255,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
 - [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
 - [W13: answers were delivered before they were synced](w13-answers-were-delivered-before-their-sync.md): a power cut could take back an answer, and the close behind it.
+- [A write-off chose the twin that had less](a-write-off-chose-the-twin-that-had-less.md): long after it had gone back to a kept checkpoint.
+- [The catalog waited for no site once the founding ones were written off](the-catalog-waited-for-no-site.md)
+- [A planned removal could take a shard's last copy](a-planned-removal-could-take-the-last-copy.md)
+- [An upgrade was reported as silent depots](an-upgrade-was-reported-as-silent-depots.md)
 - [Steady changes kept a twin from being whole](steady-changes-kept-a-twin-from-being-whole.md): and so a shard's move did not end.
 - [W12: a write-off changed what subscribers had had](w12-a-write-off-changed-the-past.md): only the twins' states were reconciled, and not the answer logs.
 - [N14: a fence outlived the catalog's quorum](n14-a-fence-outlived-the-quorum.md): mended unless the change itself is in doubt.

@@ -48,6 +48,20 @@ The bound on a stalled program was held against the answers of a fleet that did 
 
 **Cost.** A check and its reply each have one more field at the end, which older builds ignore.
 
-**What remains.** A suspended program derives nothing, and neither does one with so many held answers that they are packed or that it must pause. The restarted node may have lost its disk, so nothing but evaluating the program can tell what it had delivered. To guess would let a replacement begin below a delivered answer. `aSuspendedOneWhoseWaitTheRulesDoNotBoundIsReplaced` pins that as a known bug.
+**What remains.** A suspended program derives nothing, and neither does one with so many held answers that they are packed or that it must pause. The restarted node may have lost its disk, so nothing but evaluating the program can tell what it had delivered. To guess would let a replacement begin below a delivered answer. [The last section](#a-suspended-program-whose-rules-give-no-bound) narrows that.
 
 **Tried by a tester.** On real processes, a program whose rules give no bound had answers from a depot that had closed for ever, and every tally node was restarted. A replacement got 409 a millisecond below its last answer, and 200 at it. That program was not stalled, so the bound from held answers was only read, which found nothing.
+
+## A suspended program whose rules give no bound
+
+**Found by** reading the paragraph on what remains.
+
+**Cause.** A restarted node never took its own disk's word, although an answer is synced before it is delivered, and a node can tell when its store has not gone back.
+
+**Fix.** Each node notes the version of the catalog since which its disk has not gone back and no tally node has been removed (`IntactLogs`). If a program was added after that, is suspended, and has no other bound, the node's own log gives the bound. The note is erased at any start at which the disk may be old.
+
+**Tests.** `aSuspendedOneWhoseWaitTheRulesDoNotBoundIsReplaced` is no longer a known bug. It had given the new version another output, which is refused in any case, so it could never have passed. With the same output it fails without the fix. `butNotBelowAnAnswerThatItHasGiven` and `norBelowOneThatOldDisksHaveLost` are new, with a mutant.
+
+**Cost.** One small key on each tally node, which older builds ignore. If a volume is rolled back with both `data/` and `run/` while its machine runs on, and its witness is not deleted, such a replacement may begin below an answer that the rollback lost.
+
+**What cannot be fixed.** After a restart of the machine, or on an old or empty disk, nothing shows that the log has all that was delivered, and only evaluating the program could. The same holds for a program from before the upgrade. `aSuspendedOneIsReplacedAfterItsMachinesHaveRestarted` pins that.

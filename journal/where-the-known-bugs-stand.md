@@ -93,10 +93,7 @@ The worst were [an old disk that erased a restored site's facts](an-old-disk-era
 - Without TLS, a moved node's old machine may pass for the new one if it is given the new `config/`. A damaged `moves.json` may stop a node from starting.
 - After a depot is restored from a backup, the Kafka source probably does not read again what Kafka still has. It still believes another fleet's commits if an earlier build made them.
 - A new sink that is killed within its first 3 s can take itself for new again.
-- A twin that once went back to a kept checkpoint never forgets that, and could be counted too low in a much later write-off.
-- `ReleaseTwin` needs only that another twin is heard, and not that it is good. `Survey.halfHeard` passes if no site is open.
 - `backup` once gave up connecting after 3 s, on an overloaded machine.
-- Halfway through an upgrade, some replacements got 503 for too few depots, although all were up.
 - A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
 
 A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. That is not mended yet.

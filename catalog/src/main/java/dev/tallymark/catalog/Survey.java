@@ -199,14 +199,18 @@ final class Survey {
     }
   }
 
-  /** Half of the founding sites will do, or of the open ones, since those may have left. */
+  /**
+   * Half of the founding sites will do, or of the open ones, since those may have left. If none is
+   * open, all may be switched off for good, so none is waited for.
+   */
   private boolean halfOfTheSitesHeard() {
     Collection<Site> sites = copy.fleet().sites().values();
     Set<String> founding = copy.genesis().sites().keySet();
-    return halfHeard(
-            sites.stream()
-                .filter(site -> founding.contains(site.depot()) && !site.isWrittenOff())
-                .toList())
+    List<Site> founders =
+        sites.stream()
+            .filter(site -> founding.contains(site.depot()) && !site.isWrittenOff())
+            .toList();
+    return (!founders.isEmpty() && halfHeard(founders))
         || halfHeard(sites.stream().filter(Site::isOpen).toList());
   }
 

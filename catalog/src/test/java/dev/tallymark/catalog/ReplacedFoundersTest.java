@@ -56,6 +56,32 @@ class ReplacedFoundersTest {
         .containsExactlyInAnyOrder("the depot d001", "the node new-a", "the node t3");
   }
 
+  @Test
+  void anOldDiskWaitsForTheOpenSitesOnceEveryFoundingOneIsWrittenOff() {
+    var cluster = new Cluster(1, 1, 1);
+    var voter = cluster.tallies.getFirst();
+    List<String> site = List.of("d001-a", "d001-b");
+    cluster.commit(new Change.AddSite("d001", site, "hash"));
+    cluster.commit(new Change.Admit("d001", 5));
+    site.forEach(
+        node -> cluster.world.start(node, host -> Catalogs.follower(host, cluster.genesis)));
+    cluster.depots.forEach(Machine::crash);
+    assertThat(cluster.propose(voter, new Change.WriteOffSite(DEPOT, "fire", "admin")))
+        .isEqualTo(Outcome.CHANGED);
+    cluster.world.run(2_000);
+    var oldDisk = voter.disk().copy();
+    assertThat(cluster.propose(voter, add("a"))).isEqualTo(Outcome.CHANGED);
+    cluster.world.run(2_000);
+
+    Runnable mend = cluster.world.network().isolate(site);
+    voter.restore(oldDisk);
+    voter.start();
+    cluster.world.run(10_000);
+    mend.run();
+
+    expectACatalog(cluster);
+  }
+
   private static Cluster withRenewedSite(int tallies) {
     var cluster = new Cluster(1, tallies, 1);
     cluster.commit(add("a"));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
@@ -172,6 +173,25 @@ class KeptCheckpointFaultsTest {
     scanForHours(3);
 
     destroyTheSiteAsOneGoesBack(2_000);
+  }
+
+  /** The new program has none of the site's log, which says nothing of what the twins forgot. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t0", "t1"})
+  void aMuchLaterWriteOffChoosesTheTwinThatHasMore(String behind) {
+    endFault();
+    var _ = fleet.world.network().cut(List.of(behind), site("d001"));
+    scanForHours(3);
+    fleet.settle();
+    site("d001").forEach(node -> fleet.member(node).crash());
+    assertThat(
+            fleet.catalog.apply(
+                new Change.AddProgram("newcomer", Reviser.hits("damaged"), hour * HOUR, true)))
+        .isEqualTo(Catalog.Outcome.CHANGED);
+    fleet.world.run(20_000);
+    TWINS.forEach(this::restart);
+
+    assertNoFalseAlertAfterTheWriteOff();
   }
 
   private void destroyTheSiteAsOneGoesBack(int millisLater) {

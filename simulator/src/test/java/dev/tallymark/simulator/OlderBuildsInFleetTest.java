@@ -37,6 +37,27 @@ class OlderBuildsInFleetTest {
     assertThat(admin.replace(program, shorter, 30 * HOUR)).isEqualTo(done(30 * HOUR, "missing"));
   }
 
+  @Test
+  void anyVersionNamesTheOlderNodesIfTooFewSitesCanWitnessIt() {
+    String more = MISSING + "// again";
+    Runnable upgrade =
+        fleet
+            .world
+            .network()
+            .lose(message -> message.topic() == Topic.REVISIONS && message.to().equals("d000-b"));
+    fleet.catalog.setOlderNodes(List.of("t1"));
+    assertThat(admin.replace(program, more, 30 * HOUR))
+        .isEqualTo(new ReplaceOutcome.TooFewDepots());
+
+    fleet.catalog.setOlderNodes(List.of("d000-b"));
+    assertThat(admin.replace(program, more, 30 * HOUR))
+        .isEqualTo(new ReplaceOutcome.AwaitsUpgrade(List.of("d000-b")));
+
+    upgrade.run();
+    fleet.catalog.setOlderNodes(List.of());
+    assertThat(admin.replace(program, more, 30 * HOUR)).isEqualTo(done(30 * HOUR, "missing"));
+  }
+
   /** Older nodes speak of the catalog only to the founders, unless a node has news for them. */
   @Test
   void norFromANodeThatHasNotHeardWhichBuildItRuns() {

@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.Reviser.hits;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -13,6 +14,7 @@ import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +27,7 @@ class StalledProgramBoundTest {
   private static final String OUTPUT = ".decl out(parcel: symbol) .output out ";
   private static final String UNBOUNDED =
       "out(p) :- scan{parcel: p, depot: d, at: t, status: s}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + strlen(s) * 1h }.";
+  private static final String DEPARTED = OUTPUT + "out(p) :- scan{parcel: p, status: \"depart\"}.";
 
   /** Another fleet, in which nothing stalls, shows how far a subscriber can have come. */
   @ParameterizedTest
@@ -70,7 +73,6 @@ class StalledProgramBoundTest {
   }
 
   @Test
-  @KnownBug("the suspended program is replaced")
   void aSuspendedOneWhoseWaitTheRulesDoNotBoundIsReplaced() {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment program = fleet.deploy("p", OUTPUT + UNBOUNDED);
@@ -83,7 +85,51 @@ class StalledProgramBoundTest {
     fleet.world.run(30_000);
     assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
 
-    assertThat(new Reviser(fleet, "t0").replace(program, hits("depart"), 1_000 * HOUR))
+    assertThat(new Reviser(fleet, "t0").replace(program, DEPARTED, 1_000 * HOUR))
+        .as("the suspended program is replaced")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void butNotBelowAnAnswerThatItHasGiven() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment program = fleet.deploy("p", OUTPUT + UNBOUNDED);
+    scanAndLeave(fleet);
+    suspendByRestarts(fleet, program, Machine::crash);
+    long stamp = 5 * HOUR + "arrive".length() * HOUR;
+    var ann = new Reviser(fleet, "t0");
+
+    assertThat(ann.replace(program, DEPARTED, stamp - 1)).isEqualTo(Reviser.tooLate("p", stamp));
+    assertThat(ann.replace(program, DEPARTED, stamp)).isEqualTo(Reviser.done(stamp, "p"));
+  }
+
+  /** The second restart finds disks that have not gone back since the first. */
+  @Test
+  void norBelowOneThatOldDisksHaveLost() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment program = fleet.deploy("p", OUTPUT + UNBOUNDED);
+    fleet.world.run(15_000);
+    var oldDisks = List.of(fleet.tally("t0").disk().copy(), fleet.tally("t1").disk().copy());
+    scanAndLeave(fleet);
+    var next = oldDisks.iterator();
+    suspendByRestarts(fleet, program, node -> node.restore(next.next()));
+    suspendByRestarts(fleet, program, Machine::crash);
+    var ann = new Reviser(fleet, "t0");
+
+    assertThat(ann.rowsAt("t0", program)).isEmpty();
+    assertThat(ann.replace(program, DEPARTED, 6 * HOUR)).isEqualTo(new ReplaceOutcome.Unsure());
+  }
+
+  /** Nothing shows that the disks are not old copies. */
+  @Test
+  @KnownBug("the suspended program is replaced")
+  void aSuspendedOneIsReplacedAfterItsMachinesHaveRestarted() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment program = fleet.deploy("p", OUTPUT + UNBOUNDED);
+    scanAndLeave(fleet);
+    suspendByRestarts(fleet, program, Machine::powerCut);
+
+    assertThat(new Reviser(fleet, "t0").replace(program, DEPARTED, 1_000 * HOUR))
         .as("the suspended program is replaced")
         .isInstanceOf(ReplaceOutcome.Done.class);
   }
@@ -122,6 +168,17 @@ class StalledProgramBoundTest {
     scanAndLeave(fleet);
     restart(fleet);
     return new Reviser(fleet, "t0").replace(program, source + "// again", at);
+  }
+
+  private static void suspendByRestarts(
+      ScriptedFleet fleet, Deployment program, Consumer<Machine<?>> stop) {
+    for (String node : List.of("t0", "t1")) {
+      fleet.tally(node).watchWith(new VerdictTest.Blaming(Set.of(program.mark())));
+      stop.accept(fleet.tally(node));
+      fleet.tally(node).start();
+    }
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().suspended(program)).isPresent();
   }
 
   private static void scanAndLeave(ScriptedFleet fleet) {

@@ -39,10 +39,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells how far subscribers may have come that this node's logs know nothing of: those of its own
- * earlier lives, and those of tally nodes that have been removed. The disk cannot say, since it may
- * be empty or an old copy. But whatever they had follows from the depots' logs as those are at any
- * later moment. So it asks each depot once, and vouches for a program that has given all of that
- * here again (I4).
+ * earlier lives, and those of tally nodes that have been removed. The disk mostly cannot say, since
+ * it may be empty or an old copy. But whatever they had follows from the depots' logs as those are
+ * at any later moment. So it asks each depot once, and vouches for a program that has given all of
+ * that here again (I4).
  */
 final class RestartRecovery {
   private static final long ASK_AGAIN_MILLIS = 1_000;
@@ -63,6 +63,7 @@ final class RestartRecovery {
   private final Supplier<Replacements> replacements;
   private final Function<Deployment, Planned> plans;
   private final Answers answers;
+  private final IntactLogs intactLogs;
 
   /** Programs with later origins had no subscriber that is unknown here. */
   private long lastDoubtfulOrigin = Long.MAX_VALUE;
@@ -104,7 +105,9 @@ final class RestartRecovery {
       Supplier<Questions> questions,
       Supplier<Replacements> replacements,
       Function<Deployment, Planned> plans,
-      Answers answers) {
+      Answers answers,
+      IntactLogs intactLogs) {
+    this.intactLogs = intactLogs;
     this.clock = clock;
     this.catalog = catalog;
     this.genesis = genesis;
@@ -122,6 +125,7 @@ final class RestartRecovery {
    */
   void begin() {
     lastDoubtfulOrigin = catalog.current().version();
+    intactLogs.follow(catalog.current());
     ends = new TreeMap<>();
     logs = null;
     regained.clear();
@@ -138,6 +142,8 @@ final class RestartRecovery {
   void follow(Fleet fleet) {
     if (lastDoubtfulOrigin != Long.MAX_VALUE && hasLostTally(fleet)) {
       begin();
+    } else if (lastDoubtfulOrigin != Long.MAX_VALUE) {
+      intactLogs.follow(fleet);
     }
     // A site that replied, and was then written off, may never have sent all that it spoke of.
     if (logs instanceof DepotLogs known
@@ -205,6 +211,10 @@ final class RestartRecovery {
             : newest;
     if (latest == Time.FOR_EVER) {
       latest = latestDerivedAgain(program, known.closes());
+    }
+    // The disk's word comes last, since a rollback that includes its witness would go unseen.
+    if (latest == Time.FOR_EVER && suspended && intactLogs.haveAllOf(program)) {
+      latest = Math.max(newest, answers.highWater(program));
     }
     if (latest == Time.FOR_EVER) {
       return OptionalLong.empty();

@@ -163,7 +163,8 @@ public final class TallyNode implements Tally {
             this::questions,
             this::replacements,
             this::planOf,
-            answers);
+            answers,
+            new IntactLogs(host.disk()));
     replacements =
         new Replacements(
             host,

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,16 +31,30 @@ record ShardMover(Admin admin) {
     }
   }
 
+  /**
+   * To remove a node that does not reply is the operator's word that it is lost. One that falls
+   * silent only later may come back, so it is kept while it may have the last copy of a shard (I8).
+   */
   void evacuate(String node) throws IOException, InterruptedException {
+    boolean isGivenUp = !replies(node);
     for (int looks = 1; ; looks++) {
       JsonNode shards = shards();
       if (shards.valueStream().noneMatch(shard -> runs(node, shard))) {
+        if (!isGivenUp) {
+          awaitOtherCopies(node);
+        }
         return;
       }
       if (!moving(shards).isEmpty()) {
         if (looks % LOOKS_A_RELEASE == 0
-            && moving(shards).stream().anyMatch(shard -> runs(node, shard))) {
-          removeIfLost(node);
+            && moving(shards).stream().anyMatch(shard -> runs(node, shard))
+            && !replies(node)) {
+          Set<Integer> lacking = isGivenUp ? Set.of() : shardsWithNoCurrentTwinBut(node);
+          if (lacking.isEmpty()) {
+            removeLost(node);
+          } else {
+            sayWhyKept(node, lacking);
+          }
         }
         awaitNextLook(shards, looks);
       } else if (!begin(choosing(twinsOf(shards)).evacuating(node))) {
@@ -52,14 +67,47 @@ record ShardMover(Admin admin) {
   }
 
   /** No move ends while a site is silent, so the fleet lets a node go that has been silent too. */
-  private void removeIfLost(String node) throws IOException, InterruptedException {
-    if (admin.health(admin.dir().config().process(node)).isEmpty()) {
-      try {
-        admin.call("DELETE", "/v1/tallies/" + node, "", "the removal");
-      } catch (BadConfig notYet) {
-        System.out.println(node + " does not reply, and cannot be let go yet.");
-      }
+  private void removeLost(String node) throws IOException, InterruptedException {
+    try {
+      admin.call("DELETE", "/v1/tallies/" + node, "", "the removal");
+    } catch (BadConfig notYet) {
+      System.out.println(node + " does not reply, and cannot be let go yet.");
     }
+  }
+
+  /** A stand-in may have taken the node's place while it was silent, and have no copy yet. */
+  private void awaitOtherCopies(String node) throws IOException, InterruptedException {
+    Set<Integer> lacking = shardsWithNoCurrentTwinBut(node);
+    for (int looks = 1; !lacking.isEmpty(); looks++) {
+      if (looks % LOOKS_A_RELEASE == 0) {
+        sayWhyKept(node, lacking);
+      }
+      Thread.sleep(LOOK);
+      lacking.retainAll(shardsWithNoCurrentTwinBut(node));
+    }
+  }
+
+  private static void sayWhyKept(String node, Set<Integer> lacking) {
+    System.out.printf(
+        "No other twin of the shards %s is current, so %s is kept. If it is lost for good, run this again while it does not reply.%n",
+        lacking, node);
+  }
+
+  private Set<Integer> shardsWithNoCurrentTwinBut(String node)
+      throws IOException, InterruptedException {
+    JsonNode twins = admin.call("GET", "/v1/fleet", "", "the state of the twins").path("twins");
+    var shards = new TreeSet<Integer>();
+    twins.forEach(twin -> shards.add(twin.path("shard").asInt()));
+    twins
+        .valueStream()
+        .filter(twin -> !twin.path("node").asString().equals(node))
+        .filter(twin -> twin.path("state").asString().equals("current"))
+        .forEach(twin -> shards.remove(twin.path("shard").asInt()));
+    return shards;
+  }
+
+  private boolean replies(String node) throws IOException, InterruptedException {
+    return admin.health(admin.dir().config().process(node)).isPresent();
   }
 
   private boolean begin(SortedMap<Integer, List<String>> moves)

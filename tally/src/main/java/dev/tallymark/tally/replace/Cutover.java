@@ -241,6 +241,8 @@ final class Cutover {
         enough -> {
           if (enough) {
             then.run();
+          } else if (Witnesses.lackAnUpgrade(catalog.current(), catalog.olderNodes())) {
+            finish(new ReplaceOutcome.AwaitsUpgrade(catalog.olderNodes()));
           } else {
             finish(new ReplaceOutcome.TooFewDepots());
           }

@@ -727,12 +727,15 @@ public final class Twin {
   }
 
   private final class Places implements Checkpoints.Places {
+    private boolean hasRegainedAll;
+
     @Override
     public void writeGiven(Out out) {
       frontier.furthest().save();
       frontier.write(out);
       inbox.write(out);
       savings.begin(out.toBytes(), fence.state(), isWhole());
+      hasRegainedAll = fence.hasRegainedAll();
       fence.state().write(out);
       established.write(out);
       frontier.remarks().writeUndefined(out);
@@ -752,6 +755,9 @@ public final class Twin {
     @Override
     public void committed(List<Long> leftOut) {
       savings.committed(leftOut);
+      if (hasRegainedAll) {
+        store.dropForgotten();
+      }
       couldNotKeep = false;
     }
 

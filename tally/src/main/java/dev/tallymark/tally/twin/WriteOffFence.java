@@ -44,6 +44,9 @@ final class WriteOffFence {
   private WrittenOffSites closed = WrittenOffSites.NONE;
   private boolean settled = true;
 
+  /** The programs of the checkpoint that the twin started from. It forgot nothing of later ones. */
+  private List<Long> restored = List.of();
+
   WriteOffFence(Host host, LaneShard place, Frontier frontier, TwinStore store, Parts parts) {
     this.host = host;
     this.place = place;
@@ -55,6 +58,7 @@ final class WriteOffFence {
   /** Before the twin follows the catalog, whose copy here may be older than the checkpoint. */
   void restore(FencedState saved) {
     state = saved;
+    restored = frontier.programs();
     if (saved.round() > 0) {
       unsettle(List.copyOf(saved.survived().keySet()));
     }
@@ -91,6 +95,15 @@ final class WriteOffFence {
   /** False from a fence until this twin's state has been chosen. */
   boolean isSettled() {
     return settled;
+  }
+
+  /** Whether it has gone back to a kept checkpoint, and has again all that it forgot by that. */
+  boolean hasRegainedAll() {
+    return store
+        .forgotten()
+        .filter(had -> frontier.roster().names().containsAll(had.depots().keySet()))
+        .filter(had -> !hasLessThan(had, List.copyOf(had.depots().keySet())))
+        .isPresent();
   }
 
   /** The need of an answer that is leaving, with the sites whose write-off it rests on. */
@@ -131,13 +144,16 @@ final class WriteOffFence {
   }
 
   private boolean hasLessThan(Holdings had, List<String> depots) {
-    return depots.stream().anyMatch(depot -> leastPosition(depot) < had.usualPosition(depot));
+    return depots.stream()
+        .filter(depot -> !closed.depots().contains(depot))
+        .anyMatch(depot -> leastPosition(depot) < had.usualPosition(depot));
   }
 
   private long leastPosition(String depot) {
-    return frontier.programs().stream()
+    return restored.stream()
+        .filter(frontier.programs()::has)
         .mapToLong(program -> frontier.sealed(depot, program).position())
         .min()
-        .orElse(0);
+        .orElseGet(() -> frontier.coverage(depot).usual().position());
   }
 }

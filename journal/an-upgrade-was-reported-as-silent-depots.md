@@ -1,0 +1,13 @@
+# An upgrade was reported as silent depots
+
+**How it showed.** Halfway through an upgrade, some replacements got a 503 which said that too few depots had replied, although all were up.
+
+**Found by** a tester of the rolling upgrade.
+
+**Cause.** Both members of half of the open sites must [witness a replacement](a-version-ends-behind-a-fence.md), and a build of version 2 of the formats knows no such message.
+
+**Fix.** If the older nodes alone leave too few sites, the reply names them and says that the upgrade must go on. The refusal itself is right: without those witnesses, a tally node on an old disk could give the answers of the replaced rules.
+
+**Test.** `OlderBuildsInFleetTest#anyVersionNamesTheOlderNodesIfTooFewSitesCanWitnessIt`.
+
+**Cost.** None.
