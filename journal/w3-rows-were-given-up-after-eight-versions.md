@@ -18,6 +18,9 @@ An earlier build cannot read a version that was made with `handover=false`.
 **What is left.** Once the facts of such a version have expired, no new run can be planned beside it. If one of its rows is still open, that refusal is right: whether the new rules derive the row depends on facts that are gone.
 If none is open the refusal is needless, but only the engines of the running plan know that, and a suspended one has lost them. We did not build a way to ask them. `OwedRowsTest` pins it as a known bug.
 
+We later weighed asking `waiting`, and did not build that. It does not tell the old rules' candidates from the new rules', of which a live program always has some, so it would help only an idle one. It also sees only the first of several waits in a chain, and a wrong "none" would lose rows unasked.
+Where no row is open, `handover=false` gives exactly what the fix would.
+
 ## Attempts to break it
 
 Long chains of blinded programs ran into [a fixed limit of the planner](blinded-programs-could-not-be-planned-again.md#attempts-to-break-it), which is mended. We read `Lineage` for overridden versions, dropped ones and repeated calls with `handover=false`, and found no row that is lost unasked.
