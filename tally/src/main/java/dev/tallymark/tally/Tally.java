@@ -7,11 +7,13 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.question.Questions;
+import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
@@ -87,6 +89,16 @@ public interface Tally {
     /** How many answers this node has had, with those that have expired. */
     default long logLength() {
       return 0;
+    }
+
+    /** Names all the answers that this node has now, for {@link #hasHad} at any node. */
+    default String summary() {
+      return "";
+    }
+
+    /** Whether it is sure to have come past all the answers of some node's summary. */
+    default boolean hasHad(String summary) {
+      return false;
     }
 
     /** The progress that it would be told of after all that this node has now, if there is any. */
@@ -203,6 +215,11 @@ public interface Tally {
   default void add(Catalog asCaller, Change.AddProgram add, Consumer<Replacements.Added> done) {
     asCaller.propose(
         add, outcome -> done.accept(new Replacements.Added(outcome, Optional.empty())));
+  }
+
+  /** Calls back once, and says whether the schema may gain its last addition. */
+  default void checkAddition(SchemaChanges next, Consumer<LostAdditions.Objections> done) {
+    done.accept(LostAdditions.Objections.NONE);
   }
 
   /** Gives programs and static relations new versions. */
