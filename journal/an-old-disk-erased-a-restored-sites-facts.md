@@ -19,12 +19,27 @@
 It did not hold where the old copy had an entry that the live log lacked, and the live terms were not above its own: after both machines were rolled back whole, or after the catalog too was restored from before a failover.
 The whole owner then cut its log back at its next start, and 100 of 101 facts were on neither disk, in both runs of each case.
 
-## What is open
-
-Suppose that both machines were rolled back whole, past an entry that no twin had seen, and that the site went on. If one machine is then put back whole to a snapshot with that entry, it bears no mark and can have the later term.
-That looks just like the usual case, in which the stronger copy is live and the weaker is an old disk with an entry that was never committed. The usual case must heal without the tally nodes, and must keep facts that they have not seen yet, so the twins cannot decide it.
-Terms from the time of day would tell the two apart, but then an old copy that had run while cut off would always replace a newer disk that is brought back. `norDoesASnapshotOfAWholeMachineWithSuchAnEntry` shows it.
-
 **Tried by a tester.** On real processes the third part held where the twins had seen the later facts, but a backup in the owner erased 100 that had been acknowledged while the tally node was down. Since the copy with no mark is preferred, those runs lose nothing, with or without a restart of the replica, and nor does one after a restore of the whole fleet.
 
 The third part has a price, which a tester found by reading. If both disks are changed at once, one for a fresh backup and one for an unmarked old snapshot that ends differently, and no twin has seen anything that tells them apart, the snapshot wins. The backup's files are not touched, so its facts can be salvaged.
+
+## A snapshot from the abandoned time
+
+**How it showed.** Both machines were rolled back whole, past an entry that no twin had seen, and the site went on. One machine was then put back whole to a snapshot with that entry. It bore no mark and had the later term, so its partner cut the newer facts off its log, and they were on no disk.
+A spare that held the only copy of facts which both members had lost overwrote them in the same way.
+
+**Found by** a tester of the fix above, and the spare's case by reading.
+
+**The cause.** By their terms the two copies look like the usual case, in which the stronger is live and the weaker has an entry that was never committed. Nothing else was asked before the weaker was cut, and what was cut was deleted.
+
+**The fix.**
+- When each of two copies has entries that the other lacks, the owner asks the twins before it touches either. A copy that lacks what they have seen gives way, whatever its term. The usual case waits at most 1.4 s for them.
+- Each node records the last point that it knows to be committed (`LastCommit`). If the stronger copy lacks the weaker's, that proves a rollback. The site then waits for every twin, and if they refute neither copy, takes the one that was in step later. Only this last step goes by the time of day.
+- No fact leaves a log without being kept in the store (`SetAsideFacts`), where it stays until it would have expired. The node logs that, warns in its health if it knows the facts to have been acknowledged, and `salvage --set-aside` prints them.
+
+**The tests.** `OldDiskAfterRestoreTest`, from `norDoesASnapshotOfAWholeMachineWithSuchAnEntry` to the case of the spare, and `PutBackByHandIT` for the command.
+
+**What it cost.** A write to the log has one more small key, and a session one more write. `Hello` and `State` have more fields at their ends, which earlier builds ignore. A site with a proven rollback waits for the catalog and every twin. The facts of unanswered calls stay on the disk of the node that cut them off.
+
+**What no rule can do.** If both copies have acknowledged facts, one log cannot hold both, since each has its own closes. The loser's facts must be salvaged.
+The terms still decide if no twin has seen the live copy's entries, and it has recorded no commit beyond the parting, which takes up to 2 s after its first. Its facts are then set aside too (`factsThatLoseToSuchASnapshotAreSetAside`).

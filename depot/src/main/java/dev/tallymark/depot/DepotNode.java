@@ -193,7 +193,9 @@ public final class DepotNode implements Depot {
     if (site != null && site.disclosure.hasWrongKey()) {
       return Optional.of("it lacks the fleet's blinding key, so it sends no rows");
     }
-    return site == null ? Optional.empty() : site.member.clockWarning();
+    return log.setAside()
+        .warning()
+        .or(() -> site == null ? Optional.empty() : site.member.clockWarning());
   }
 
   @Override

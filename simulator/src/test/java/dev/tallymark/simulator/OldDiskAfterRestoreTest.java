@@ -4,11 +4,17 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.SiteBackup;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +32,12 @@ class OldDiskAfterRestoreTest {
   @ParameterizedTest
   @CsvSource({"d000-a, false", "d000-b, false", "d000-a, true", "d000-b, true"})
   void aDiskWithAnEntryThatWasLostDoesNotReplaceThePartnersLog(String node, boolean asBackup) {
+    FakeDisk.Copy old = restorePastAnEntry(node);
+    assertThatLaterFactsSurvive(node, asBackup ? asRestored(old) : old);
+  }
+
+  /** Returns a disk with that entry. No twin has seen it. */
+  private FakeDisk.Copy restorePastAnEntry(String node) {
     FakeDisk.Copy backup = backUpAndRestart();
     Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
     fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
@@ -34,8 +46,7 @@ class OldDiskAfterRestoreTest {
     connect.run();
     fleet.member("d000-a").restore(asRestored(backup));
     site("d000").forEach(member -> fleet.member(member).start());
-
-    assertThatLaterFactsSurvive(node, asBackup ? asRestored(old) : old);
+    return old;
   }
 
   @ParameterizedTest
@@ -66,9 +77,81 @@ class OldDiskAfterRestoreTest {
   }
 
   @Test
-  @KnownBug("an old copy")
   void norDoesASnapshotOfAWholeMachineWithSuchAnEntry() {
     assertThatLaterFactsSurvive("d000-b", rollBackPastAnEntry("d000-b"));
+  }
+
+  @Test
+  void norAtTheOwner() {
+    assertThatLaterFactsSurvive("d000-a", rollBackPastAnEntry("d000-a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, false", "d000-b, false", "d000-a, true", "d000-b, true"})
+  void norIfNoTwinHasSeenEitherEnd(String node, boolean partnerRuns) {
+    FakeDisk.Copy old = rollBackPastAnEntry(node, 5_000);
+    fleet.settle();
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.world.run(5_000);
+    List<String> stopped = partnerRuns ? List.of(node) : site("d000");
+    stopped.forEach(member -> fleet.member(member).crash());
+    fleet.member(node).restore(old);
+    stopped.forEach(member -> fleet.member(member).start());
+    fleet.world.run(10_000);
+    assertThat(fleet.member("d000-a").node().health()).asString().contains("end differently");
+    connect.run();
+    fleet.settle();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).contains(List.of("late", "d000", 3 * HOUR));
+    assertThat(parcelsSetAsideAt(node)).containsExactly("unseen");
+    assertThat(fleet.member(node).node().warning()).asString().contains("salvage --set-aside");
+  }
+
+  /** The terms decide while no twin is heard and no commit has been recorded. */
+  @Test
+  void factsThatLoseToSuchASnapshotAreSetAside() {
+    FakeDisk.Copy old = rollBackPastAnEntry("d000-b");
+    fleet.settle();
+    fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.member("d000-b").restore(old);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(10_000);
+    fleet.member("d000-a").powerCut();
+
+    assertThat(parcelsSetAsideAt("d000-a")).containsExactly("late");
+  }
+
+  @Test
+  void aSpareSetsAsideWhatBothMembersHaveLostUntilItExpires() {
+    fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
+    fleet.startDepotNode("d000-c");
+    fleet.settle();
+    rollBackPastAnEntry("d000-a", 5_000);
+    fleet.member("d000-c").crash();
+    fleet.settle();
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.member("d000-c").start();
+    fleet.settle();
+    assertThat(parcelsSetAsideAt("d000-c")).containsExactly("unseen");
+    assertThat(fleet.member("d000-c").node().warning()).isPresent();
+
+    fleet.world.setWallMillis(100 * HOUR);
+    fleet.close(99 * HOUR, "d000");
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.world.run(60_000);
+    assertThat(parcelsSetAsideAt("d000-c")).isEmpty();
+  }
+
+  private List<Object> parcelsSetAsideAt(String node) {
+    var parcels = new ArrayList<Object>();
+    new Log(FakeDisk.viewOf(fleet.member(node).disk().copy()), new Streams(ScriptedFleet.SCHEMA))
+        .setAside()
+        .forEach(facts -> facts.rows().forEach(row -> parcels.add(Values.decode(row).getFirst())));
+    return parcels;
   }
 
   @Test
@@ -106,9 +189,16 @@ class OldDiskAfterRestoreTest {
 
   /** Returns a disk with that entry. No twin has seen it, and nothing marks the machines. */
   private FakeDisk.Copy rollBackPastAnEntry(String node) {
+    return rollBackPastAnEntry(node, 0);
+  }
+
+  private FakeDisk.Copy rollBackPastAnEntry(String node, long idleMillis) {
     FakeDisk.Copy image = backUpAndRestart();
     Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
     fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
+    if (idleMillis > 0) {
+      fleet.world.run(idleMillis);
+    }
     FakeDisk.Copy old = fleet.member(node).disk().copy();
     site("d000").forEach(member -> fleet.member(member).restore(image));
     connect.run();
@@ -116,10 +206,30 @@ class OldDiskAfterRestoreTest {
     return old;
   }
 
-  /** A mutant can name only a test with no parameters. */
+  /** No twin sees the later facts, so only the terms tell the two copies apart. */
   @Test
   void aRestoredLogGoesOnInANewEpoch() {
-    aDiskWithAnEntryThatWasLostDoesNotReplaceThePartnersLog("d000-b", false);
+    FakeDisk.Copy old = restorePastAnEntry("d000-b");
+    fleet.settle();
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.member("d000-b").restore(old);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(10_000);
+    connect.run();
+    fleet.settle();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing))
+        .containsExactlyInAnyOrder(
+            List.of("early", "d000", HOUR), List.of("late", "d000", 3 * HOUR));
+  }
+
+  /** A mutant can name only a test with no parameters. */
+  @Test
+  void aCommitOutweighsALaterTerm() {
+    norIfNoTwinHasSeenEitherEnd("d000-b", false);
   }
 
   @Test

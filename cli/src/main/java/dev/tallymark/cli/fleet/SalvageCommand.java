@@ -44,6 +44,15 @@ public final class SalvageCommand extends FleetCommand {
       description = "The name to put in the owner's column.")
   private String successor;
 
+  // Prints the facts that a node has cut off its log. It is off because most of those are of calls
+  // that got no reply, and were sent again. Turn it on when a node says that it has set facts
+  // aside, after a site has gone on from a backup or a snapshot. The gain was not measured. See
+  // journal/an-old-disk-erased-a-restored-sites-facts.md.
+  @Option(
+      names = "--set-aside",
+      description = "Prints only the facts that the node gave up for another copy of the log.")
+  private boolean setAside;
+
   @Override
   void run(FleetDir dir) throws IOException {
     if (Backup.read(from, dir.config()).depot().isEmpty()) {
@@ -56,7 +65,10 @@ public final class SalvageCommand extends FleetCommand {
         throw new BadConfig("The schema declares no stream `" + stream + "`.");
       }
       var out = new OutputStreamWriter(System.out, UTF_8);
-      long facts = saved.write(number, successor, out);
+      long facts =
+          setAside
+              ? saved.writeSetAside(number, successor, out)
+              : saved.write(number, successor, out);
       out.flush();
       if (System.out.checkError()) {
         throw new IOException("the output could not be written, so it lacks facts");

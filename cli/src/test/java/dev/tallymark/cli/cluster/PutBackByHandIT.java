@@ -90,6 +90,23 @@ class PutBackByHandIT {
       assertThat(owner.insist("GET", SCANS + "_late", "").is(200).text())
           .containsOnlyOnce("\"Closed\"")
           .doesNotContain("Before");
+
+      // One old disk comes back alone, as in "Facts that a node has set aside".
+      Node replica = cluster.node("d000-b");
+      replica.kill();
+      Files.move(replica.data(), temp.resolve("taken out"));
+      Files.move(temp.resolve("old " + replica.data().getFileName()), replica.data());
+      replica.start();
+      Shell.eventually(
+          "a warning",
+          () -> replica.listens() && replica.get("/v1/health").text().contains("--set-aside"));
+      Path later = temp.resolve("later");
+      succeed(tallymark("backup", "--dir", dir, "d000-b", "--to", later));
+      Shell.Outcome setAside =
+          tallymark(
+              "salvage", "--dir", dir, "scan", "--set-aside", "--from", later, "--as", "d000");
+      succeed(setAside);
+      assertThat(setAside.output()).contains("\"Closed\"", "\"Open\"").doesNotContain("Before");
     }
   }
 

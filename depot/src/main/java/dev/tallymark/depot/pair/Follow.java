@@ -38,7 +38,11 @@ final class Follow extends Session {
             self.oldCopies.lacking(),
             self.isRestored(),
             self.hasJustStarted(),
-            hello.end().filter(self::goesFurtherThan).isPresent());
+            hello.end().filter(self::goesFurtherThan).isPresent(),
+            hello.end().filter(self::lacks).isPresent()
+                && hello.lastCommit().filter(self::lacks).isPresent(),
+            self.inStepAt(),
+            self.log.lastCommit());
   }
 
   Message.Invitation invitation() {

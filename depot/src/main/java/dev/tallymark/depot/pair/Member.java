@@ -147,9 +147,11 @@ public final class Member {
       return Optional.of(
           OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
     } else if (restoreCheck().filter(RestoreCheck::needsEveryTwin).isPresent()) {
-      return Optional.of(
-          "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing"
-              .formatted(restoreCheck().get().awaited()));
+      String wait =
+          session instanceof Reconcile opening && opening.choosesACopy()
+              ? "its members' logs end differently, and it waits for the catalog and the tally nodes %s to tell which is the live one"
+              : "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing";
+      return Optional.of(wait.formatted(restoreCheck().get().awaited()));
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");
@@ -332,6 +334,9 @@ public final class Member {
         beat(peer);
       }
     }
+    if (everyone) {
+      self.log.tick();
+    }
     if (session instanceof Lead lead) {
       lead.heartbeat();
       lostChanges.mendCatalog();
@@ -466,7 +471,7 @@ public final class Member {
     }
 
     @Override
-    public void logRegistered() {
+    public void weighAgain() {
       reset();
     }
 

@@ -36,8 +36,14 @@ sealed interface Message {
    * Opens a session: from an owner to its replica, or from a survivor to a spare.
    *
    * @param end of the sender's log. An earlier build does not say.
+   * @param lastCommit the furthest point of that log that the sender knows to be committed
    */
-  record Hello(Invitation invitation, Pair pair, Optional<LogPoint> required, Optional<Point> end)
+  record Hello(
+      Invitation invitation,
+      Pair pair,
+      Optional<LogPoint> required,
+      Optional<Point> end,
+      Optional<Point> lastCommit)
       implements Message {}
 
   /** Attempts are numbered, so that a slow one cannot break up the session of a later one. */
@@ -50,6 +56,9 @@ sealed interface Message {
    * @param restored its log may be an old copy, which the tally nodes have yet to confirm
    * @param justStarted its process has not been in step with a partner yet
    * @param goesFurther its log passes through the end that the hello named, and is longer
+   * @param lacksLastCommit its log does not pass through the commit that the hello named
+   * @param inStepAt the time of day at which its log was last made equal to a partner's
+   * @param lastCommit the furthest point of its log that it knows to be committed
    */
   record State(
       Invitation invitation,
@@ -59,7 +68,10 @@ sealed interface Message {
       Optional<LogPoint> lacking,
       boolean restored,
       boolean justStarted,
-      boolean goesFurther)
+      boolean goesFurther,
+      boolean lacksLastCommit,
+      long inStepAt,
+      Optional<Point> lastCommit)
       implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */

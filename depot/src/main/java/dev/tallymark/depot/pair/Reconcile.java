@@ -29,8 +29,8 @@ final class Reconcile extends Session {
     /** Neither disk has all that was committed. */
     void lost(String reason);
 
-    /** The catalog has said which log is the depot's, so the two claims are to be weighed again. */
-    void logRegistered();
+    /** The catalog or the twins have told of the log, so the two claims are to be weighed again. */
+    void weighAgain();
   }
 
   private enum Phase {
@@ -48,6 +48,7 @@ final class Reconcile extends Session {
   private long term;
   private @Nullable CatchUp catchUp;
   private @Nullable RestoreCheck restoreCheck;
+  private boolean choosesACopy;
 
   Reconcile(Self self, String peer, Peers peers, Listener listener) {
     super(self, peer, Message.NO_SESSION);
@@ -66,11 +67,20 @@ final class Reconcile extends Session {
     return Optional.ofNullable(restoreCheck);
   }
 
+  /** Whether it waits for their word to choose between two copies that have parted. */
+  boolean choosesACopy() {
+    return choosesACopy;
+  }
+
   void start() {
     repeat(
         Phase.GREETING,
         new Message.Hello(
-            invitation, self.pair(), self.oldCopies.required(), Optional.of(self.log.end())));
+            invitation,
+            self.pair(),
+            self.oldCopies.required(),
+            Optional.of(self.log.end()),
+            self.log.lastCommit()));
   }
 
   void receive(Message.State state) {
@@ -105,6 +115,11 @@ final class Reconcile extends Session {
     OptionalLong registered = self.site().log();
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
+    boolean parted = haveParted(mine, theirs, state);
+    if (parted && needsWordOfTwins(state)) {
+      askTwins(theirs.end(), wouldLoseACommit(mine, theirs, state));
+      return;
+    }
     boolean theirsIsStronger = Claim.STRENGTH.compare(theirs, mine) > 0;
     boolean theirsIsBest = prefersTheirs(mine, theirs, state);
     Claim best = theirsIsBest ? theirs : mine;
@@ -127,10 +142,12 @@ final class Reconcile extends Session {
       listener.lost("neither member has all of the depot's log");
       return;
     }
-    // A member that was not restored vouches for a copy that is no stronger than its own.
+    // A member that was not restored vouches for a copy that is no stronger than its own, unless
+    // its own is given up for that one.
     boolean vouchedFor =
-        (!self.isRestored() && !theirsIsStronger)
-            || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0);
+        ((!self.isRestored() && !theirsIsStronger)
+                || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0))
+            && !(parted && (theirsIsBest ? state.restored() : self.isRestored()));
     if (!vouchedFor && theirsIsBest) {
       self.markRestored(true);
     }
@@ -169,6 +186,12 @@ final class Reconcile extends Session {
     if (state.goesFurther() || self.goesFurtherThan(theirs.end())) {
       return state.goesFurther();
     }
+    if (self.oldCopies.lacking().isPresent() != state.lacking().isPresent()) {
+      return state.lacking().isEmpty();
+    }
+    if (self.isRestored() == state.restored() && wouldLoseACommit(mine, theirs, state)) {
+      return state.inStepAt() > self.inStepAt(); // the copy that served later is the live one
+    }
     // A restored copy does not replace one that may be live by its term alone. The owner holds its
     // own against the twins first, and the next hello has the replica do so too.
     boolean isContested =
@@ -181,6 +204,49 @@ final class Reconcile extends Session {
     return self.oldCopies.lacking().isPresent()
         || mine.end().position() < peers.committed()
         || (self.isRestored() && self.isBorneOut() && state.lacking().isEmpty());
+  }
+
+  /** Whether each of two whole copies has entries that the other lacks. */
+  private boolean haveParted(Claim mine, Claim theirs, Message.State state) {
+    return areWholeCopies(mine, theirs)
+        && !mine.end().equals(theirs.end())
+        && !state.goesFurther()
+        && !self.goesFurtherThan(theirs.end());
+  }
+
+  /** Machines that were rolled back whole bear no mark, so two alike are held against the twins. */
+  private boolean needsWordOfTwins(Message.State state) {
+    return self.isRestored() == state.restored()
+        && self.oldCopies.lacking().isEmpty()
+        && state.lacking().isEmpty()
+        && !self.hasAskedTwinsAbout(state.claim().end());
+  }
+
+  /**
+   * Whether the stronger copy lacks something that the weaker knows to be committed. That proves
+   * that the site has gone on from an earlier copy, so that the terms say nothing.
+   */
+  private boolean wouldLoseACommit(Claim mine, Claim theirs, Message.State state) {
+    return Claim.STRENGTH.compare(theirs, mine) > 0
+        ? state.lacksLastCommit()
+        : state.lastCommit().filter(self::lacks).isPresent();
+  }
+
+  /** The next hello has the replica hold its copy against what they have seen. */
+  private void askTwins(Point theirEnd, boolean needsEveryTwin) {
+    choosesACopy = true;
+    restoreCheck =
+        new RestoreCheck(
+            this,
+            needsEveryTwin,
+            lacking -> {
+              lacking
+                  .or(() -> restoreCheck().flatMap(RestoreCheck::furthestSeen))
+                  .ifPresent(self.oldCopies::learn);
+              self.askedTwinsAbout(theirEnd);
+              after(0, listener::weighAgain);
+            });
+    restoreCheck.ask();
   }
 
   private static boolean areWholeCopies(Claim one, Claim other) {
@@ -263,7 +329,7 @@ final class Reconcile extends Session {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             after(RESEND_MILLIS, this::register);
           } else {
-            after(0, listener::logRegistered);
+            after(0, listener::weighAgain);
           }
         });
   }

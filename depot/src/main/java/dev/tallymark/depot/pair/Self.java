@@ -11,6 +11,8 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -22,6 +24,8 @@ final class Self {
 
   /** Present while its log is one that was restored, and that no pair has gone on from. */
   static final byte[] RESTORED = Space.PAIR.key().octet(1).toBytes();
+
+  private static final byte[] IN_STEP_AT = Space.PAIR.key().octet(3).toBytes();
 
   /** The ledger is asked for every second. If it still does not come, facts matter more. */
   private static final long LEDGER_PATIENCE_MILLIS = 2_500;
@@ -42,6 +46,9 @@ final class Self {
   private long createdLog = Log.UNNAMED;
   private long ledgerDue = Long.MAX_VALUE;
   private long lastForgottenEpoch = Long.MAX_VALUE;
+
+  /** The ends of this log and its partner's, if they have parted and the twins have been asked. */
+  private List<Point> askedAbout = List.of();
 
   Self(Host host, Catalog catalog, Site site, Log log, BooleanSupplier lacksLedger) {
     this.lacksLedger = lacksLedger;
@@ -96,6 +103,24 @@ final class Self {
   /** Whether its log has all of a copy that ends at this point, and more. */
   boolean goesFurtherThan(Point end) {
     return log.length() > end.position() && log.passesThrough(end);
+  }
+
+  boolean lacks(Point point) {
+    return !log.passesThrough(point);
+  }
+
+  boolean hasAskedTwinsAbout(Point partnersEnd) {
+    return askedAbout.equals(List.of(log.end(), partnersEnd));
+  }
+
+  void askedTwinsAbout(Point partnersEnd) {
+    askedAbout = List.of(log.end(), partnersEnd);
+  }
+
+  /** The time of day at which its log was last made equal to a partner's, or 0. */
+  long inStepAt() {
+    byte[] saved = host.disk().get(IN_STEP_AT);
+    return saved == null ? 0 : new In(saved).signed();
   }
 
   /** The catalog is fresh, so the terms that a restored log has forgotten are of no later epoch. */
@@ -157,6 +182,9 @@ final class Self {
   void reconciled() {
     justStarted &= !standing.registered();
     lastForgottenEpoch = Long.MAX_VALUE;
+    askedAbout = List.of();
+    byte[] now = new Out().signed(host.clock().wallMillis()).toBytes();
+    host.disk().write(new Batch().put(IN_STEP_AT, now));
   }
 
   /** Whether it has no entry, and does not know that its depot may write one. */

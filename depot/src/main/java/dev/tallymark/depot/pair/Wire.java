@@ -27,12 +27,15 @@ final class Wire {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
         point(m.required(), out);
         m.end().ifPresent(end -> end.write(out));
+        m.lastCommit().ifPresent(commit -> commit.write(out));
       }
       case Message.State m -> {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
         point(m.lacking(), out);
         out.flag(m.restored()).flag(m.justStarted()).flag(m.goesFurther());
+        out.flag(m.lacksLastCommit()).signed(m.inStepAt());
+        m.lastCommit().ifPresent(commit -> commit.write(out));
       }
       case Message.Want m -> m.from().write(out.octet(13).fixed(m.log()).flag(m.entries()));
       case Message.Offer m -> {
@@ -89,10 +92,7 @@ final class Wire {
               in.hasMore() && in.flag());
       case 1 ->
           new Message.Hello(
-              invitation(in),
-              Pair.read(in),
-              point(in),
-              in.hasMore() ? Optional.of(Point.read(in)) : Optional.empty());
+              invitation(in), Pair.read(in), point(in), pointIfAny(in), pointIfAny(in));
       case 2 ->
           new Message.State(
               invitation(in),
@@ -102,7 +102,10 @@ final class Wire {
               point(in),
               in.hasMore() && in.flag(),
               in.hasMore() && in.flag(),
-              in.hasMore() && in.flag());
+              in.hasMore() && in.flag(),
+              in.hasMore() && in.flag(),
+              in.hasMore() ? in.signed() : 0,
+              pointIfAny(in));
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
       case 5 -> new Message.Answer(in.fixed(), in.rest());
@@ -128,6 +131,10 @@ final class Wire {
       case 14 -> offer(in);
       default -> throw new In.Malformed("not a message of the pair");
     };
+  }
+
+  private static Optional<Point> pointIfAny(In in) {
+    return in.hasMore() ? Optional.of(Point.read(in)) : Optional.empty();
   }
 
   private static Message.Offer offer(In in) {

@@ -11,9 +11,11 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.server.host.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a depot's facts out of a store that is not running, in the form that a depot takes. */
@@ -30,24 +32,51 @@ public record SavedFacts(Store store, Schema schema) {
   /** Writes one stream's facts as if another depot had taken them, and says how many they were. */
   public long write(int stream, String successor, Writer out) throws IOException {
     Log log = open();
-    Relation relation = log.streams().known().newest().streams().get(stream);
     long facts = 0;
     for (long position = log.start(); position < log.length(); position++) {
-      Entry entry = log.read(position);
-      Entry held = entry instanceof Entry.Carried carried ? carried.facts() : entry;
-      if (held instanceof Entry.Facts(int of, List<byte[]> rows)
-          && (of == stream || of == Streams.companionOf(stream))) {
-        var text = new JsonText();
-        for (byte[] row : rows) {
-          // A fact that was kept as late loses the time at which it was recorded.
-          byte[] fact = of == stream ? row : log.streams().unstamped(of, row);
-          text.row(relation, ownedBy(successor, relation, fact)).raw("\n");
-        }
-        out.write(text.finish());
-        facts += rows.size();
+      if (Entry.Carried.unwrap(log.read(position)) instanceof Entry.Facts held) {
+        facts += write(held, log.streams(), stream, successor, out);
       }
     }
     return facts;
+  }
+
+  /** The same for the facts that this copy of the log has given up for another's entries. */
+  public long writeSetAside(int stream, String successor, Writer out) throws IOException {
+    Log log = open();
+    var facts = new LongAdder();
+    try {
+      log.setAside()
+          .forEach(
+              held -> {
+                try {
+                  facts.add(write(held, log.streams(), stream, successor, out));
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return facts.sum();
+  }
+
+  private static long write(
+      Entry.Facts held, Streams streams, int stream, String successor, Writer out)
+      throws IOException {
+    int of = held.stream();
+    if (of != stream && of != Streams.companionOf(stream)) {
+      return 0;
+    }
+    Relation relation = streams.known().newest().streams().get(stream);
+    var text = new JsonText();
+    for (byte[] row : held.rows()) {
+      // A fact that was kept as late loses the time at which it was recorded.
+      byte[] fact = of == stream ? row : streams.unstamped(of, row);
+      text.row(relation, ownedBy(successor, relation, fact)).raw("\n");
+    }
+    out.write(text.finish());
+    return held.rows().size();
   }
 
   private static byte[] ownedBy(String depot, Relation relation, byte[] row) {
