@@ -67,7 +67,23 @@ Once the catalog's backup is restored, the site is mended as usual.
 
 **Cost.** A beat has one more flag, which earlier builds ignore. A new site whose spare is down serves 2 s later. A site that never had a log, and has a damaged store that cannot show that, waits until the operator moves the store away.
 
-**What it does not cover.** If both members' disks are empty, the catalog is lost, and every spare is down or empty too, nothing that runs at the site has any trace of the log. It is then like a new site, which must start. A spare that returns keeps its copy, and says that it holds another log.
+**What it does not cover.** If both members' machines are new, the catalog is lost, and every spare is down or empty too, nothing that runs at the site has any trace of the log. It is then like a new site, which must start. A spare that returns keeps its copy, and says that it holds another log.
 Waiting for every spare would mend the case of one that is down, but no new site could then start until its dead spare was removed. We kept the start. `NewSiteTest` has both cases, the first as a known bug.
 
 **Tried by a tester.** After a rolling upgrade of real processes under load, every tally node and both members of a site lost their disks, while a spare kept its own. The site began no log, and said that every copy is lost.
+
+## A site passed for a new one although its machines had held its log
+
+**How it showed.** The catalog and both members' data directories were lost, and no spare could tell of the log. The site registered a second one, and the backup of the first was then refused.
+
+**Found by** reading the fix above.
+
+**Cause.** All that showed an earlier log lay in the data directories.
+
+**Fix.** A member that has a registered log says so in its witness, `run/NAME.witness`, which lies outside them. That counts like a damaged store. It names the fleet, so it means nothing to one that is founded in the same directory later.
+
+**Tests.** `NewSiteTest.norIfTheWitnessOfAMemberOutlastsItsStore`, and `StoreWitnessTest`.
+
+**Cost.** To begin a fleet again on purpose with the same `config/`, delete `run/*.witness` with the data.
+
+**What is impossible.** If the witnesses are lost too, each byte that the members can read, and each message that they get, is the same as at a new site whose spare is down. That site must start, so this one does.

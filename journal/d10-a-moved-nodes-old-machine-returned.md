@@ -22,3 +22,16 @@ They stop when they reach any node that knows of the move, and they delete nothi
 The argument was checked again, and stands for old machines that are cut off. Those that start with their line up now [ask the twins first](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).
 
 On real processes, both members and all three voters were moved in turn, and no fact or answer was lost. All five old machines were then started with their old configurations. Each answered 503, and the fleet went on.
+
+## The old machine got the new configuration, and a damaged record stopped a node
+
+**Found by** a tester of the operator's tools, by reading.
+
+**Causes.** A node took the time of its own move from `config/` alone. So an old machine that got the new configuration, or on which `move-node` was run, gave the new machine's time when its unit next started it. Without TLS it then passed for that one.
+And a node did not start if it could not read the `moves.json` in its data directory.
+
+**Fix.** A moved node whose machine was last brought `up` as another host takes itself for the old one, and serves no more (`MoveFiles`). A node goes on without a record that it cannot read, as it would on an empty disk, and each greeting tells it again.
+
+**Test.** `MoveFilesTest`.
+
+**Cost.** None measured. A damaged `config/moves.json` still stops a node, with a message that names it, since the node could be either machine. Copy it again.

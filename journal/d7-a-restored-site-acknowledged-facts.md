@@ -22,6 +22,7 @@ lane in use must open a flow without naming a point that the log lacks. An owner
 A member now gives its store the same mark as it opens it, on either of two kinds of evidence (`StoreWitness`).
 `run/NAME.witness`, outside the data directory, names the store and its last durable write. That shows a volume that was rolled back, and an earlier disk.
 The store's file `ORIGIN` names the inode and the time of birth of its `SYNCED`. That shows a copy, also one of the fleet's whole directory. A copy that an original witness calls up to date, as after a move to a larger disk, is not marked.
+A [witness in memory](p2-a-name-passed-to-another-program.md#a-volume-that-went-back-with-its-witness) shows a volume that went back with both, while its machine ran on.
 
 **Test.** `StoreWitnessTest`, and `PutBackByHandIT` on real processes.
 

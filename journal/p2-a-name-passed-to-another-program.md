@@ -67,10 +67,23 @@ A depot's node reads the catalog once after its machine starts. A tally node's s
 No message has reached it since it was cut off, so it acts as a node that was never moved, which must serve (P5). The others would have to wait for it as for a tally node that is away, and it never comes back.
 After one move no name could then be used again while a site is down or the depots are closed ahead, and never in a fleet of two voters. `NameGuardTest` has it as a known bug.
 
-A tester of this fix found a second case: one volume that holds both the store and its witness is rolled back in place, and the machine runs on. Every file is then as it was at a moment when the node was right to serve.
-Only something outside the fleet's directory could tell, such as a second witness in shared memory. A node writes nothing there today, and we have not added that. Deleting the witness after a rollback ends the risk. `StoreWitnessTest` has the bug and that remedy.
+We looked again for a rule that makes names wait only until every site has heard the new machine. It would not be enough: in a fleet of two voters, or while the depots are closed ahead, the old machine asks nobody, and nothing can reach it.
 
 **Tried by a tester.** On real processes a voter that had only restarted served with no quorum, as did one after a rolling upgrade, and one whose data directory was written back in place answered 503 at two starts in a row. When its witness was written back in place too, with no restart of the kernel, it served the earlier program.
+
+## A volume that went back with its witness
+
+**How it showed.** One volume held both a tally node's store and its witness, and was rolled back in place while the machine ran on. The node served the earlier program. A site whose two volumes went back so was not marked as restored.
+
+**Found by** a tester of the fix above.
+
+**The cause.** Every file in the fleet's directory was as it had been at a moment when the node was right to serve.
+
+**The fix.** A node also names its store and its last durable write in the machine's shared memory, under `/dev/shm/tallymark-USER` (`MemoryWitness`). A store that is behind that counts as put back, and one that it does not name is not known to be current.
+
+**The tests.** `StoreWitnessTest.norOnceItHasGoneBackInPlaceWithItsWitness`, and two more beside it. `PutBackByHandIT` now clears that memory too where it stands for another machine.
+
+**The cost.** Each sync writes 16 more bytes, to memory. A node in a new container, or with no `/dev/shm` to write to, counts as one whose machine has restarted. A machine that is rolled back with its memory, as a virtual one can be, cannot be told from one that was paused.
 
 ## Why P5 cannot be kept whole
 

@@ -36,7 +36,22 @@ class NewSiteTest {
     assertThat(rig.a.node().health().toString()).contains("every copy is lost");
   }
 
-  /** Nothing that runs can tell this from the next case. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfTheWitnessOfAMemberOutlastsItsStore(boolean ofOwner) {
+    (ofOwner ? rig.a : rig.b).disk().addWitness();
+    rig.serving().append(rig.a, scan("P1", 5));
+    rig.spare().crash();
+    List.of(rig.a, rig.b).forEach(member -> member.wipe());
+    rig.catalog.loseChangesSince(founding);
+    List.of(rig.a, rig.b).forEach(member -> member.start());
+    rig.world.run(20_000);
+
+    assertThat(rig.listed(Rig.DEPOT).log()).isEmpty();
+    assertThat(rig.a.node().health().toString()).contains("every copy is lost");
+  }
+
+  /** The whole machines are lost. Nothing that runs can tell this from the next case. */
   @Test
   @KnownBug("a second log")
   void norIfThatSpareIsDown() {

@@ -53,6 +53,9 @@ public final class FakeDisk {
   private int supersededStores;
 
   /** A real host is sure of this until its machine restarts, or the store is exchanged. */
+  private boolean hasWitness;
+
+  private boolean hasHeldALog;
   private boolean knownToBeCurrent = true;
 
   FakeDisk(World world, RandomGenerator random) {
@@ -260,6 +263,11 @@ public final class FakeDisk {
     corruptKeys = null;
   }
 
+  /** Gives it a witness on another disk, which outlasts the loss of this one. */
+  public void addWitness() {
+    hasWitness = true;
+  }
+
   Disk open(Clock clock) {
     var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity, () -> freeBytes);
     scratch = fresh;
@@ -277,6 +285,16 @@ public final class FakeDisk {
       @Override
       public void supersedeDamagedStores() {
         supersededStores = damagedStores.size();
+      }
+
+      @Override
+      public boolean hasHeldALog() {
+        return hasHeldALog;
+      }
+
+      @Override
+      public void recordLog() {
+        hasHeldALog = hasWitness;
       }
 
       @Override

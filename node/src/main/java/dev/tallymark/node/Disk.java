@@ -72,6 +72,16 @@ public interface Disk {
   /** A quorum has confirmed the copy of the catalog that this store holds. */
   default void markCurrent() {}
 
+  /**
+   * Whether something outside the store shows that {@link #recordLog} was called on this machine.
+   */
+  default boolean hasHeldALog() {
+    return false;
+  }
+
+  /** The node has a whole copy of its depot's registered log. */
+  default void recordLog() {}
+
   /** Room on the same disk for state that outgrows memory. */
   default Scratch scratch() {
     return Scratch.NONE;

@@ -1,5 +1,7 @@
 package dev.tallymark.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
@@ -12,7 +14,6 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
-import dev.tallymark.server.config.MovedNodes;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
@@ -36,6 +37,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +77,7 @@ final class NodeServer {
     genesis = Inputs.genesis(dir, config, self);
     listedAsManual = Inputs.isListedAsManual(dir, self);
     this.data = data;
-    witness = new StoreWitness(name, dir.run(name + ".witness"));
+    witness = new StoreWitness(name, dir.run(name + ".witness"), fleetName());
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
@@ -87,14 +89,7 @@ final class NodeServer {
     board =
         new Switchboard(
             loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
-    Path heardMoves = data.resolve(MovedNodes.FILE);
-    moves =
-        new Moves(
-            name,
-            MovedNodes.read(dir.movesFile()).movedAt(),
-            MovedNodes.read(heardMoves).movedAt(),
-            this::isTallyOrOfThisSite,
-            known -> FleetDir.writeJson(heardMoves, new MovedNodes(known)));
+    moves = MoveFiles.open(dir, self, data, this::isTallyOrOfThisSite);
     board.heed(moves);
     meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
     transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
@@ -163,6 +158,11 @@ final class NodeServer {
     loop.execute(
         () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
+  }
+
+  /** Differs from that of any fleet that was founded in this directory before. */
+  private String fleetName() {
+    return UUID.nameUUIDFromBytes(config.secret().getBytes(UTF_8)).toString();
   }
 
   private List<String> otherTallies() {

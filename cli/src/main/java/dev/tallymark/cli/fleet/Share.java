@@ -113,7 +113,7 @@ record Share(
   }
 
   static Path file(FleetDir dir) {
-    return dir.run("share.json");
+    return dir.shareFile();
   }
 
   boolean has(Endpoint process) {

@@ -5,6 +5,7 @@ import static dev.tallymark.cli.cluster.Shell.succeed;
 import static dev.tallymark.cli.cluster.Shell.tallymark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.server.host.MemoryWitness;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,6 +116,8 @@ class PutBackByHandIT {
     killSite(cluster);
     for (String node : SITE) {
       Path witness = cluster.dir().resolve("run").resolve(node + ".witness");
+      // The other machine's memory has no trace of this one.
+      succeed(Shell.run("rm", "-rf", new MemoryWitness(witness).directory()));
       for (Path kept : List.of(cluster.node(node).data(), witness)) {
         Files.move(kept, temp.resolve(leaving + " " + kept.getFileName()));
         if (Files.exists(temp.resolve(coming + " " + kept.getFileName()))) {

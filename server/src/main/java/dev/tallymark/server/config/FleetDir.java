@@ -24,6 +24,11 @@ public record FleetDir(Path root) {
     return root.resolve("config/fleet.json");
   }
 
+  /** What {@code up} remembers of this machine's part of the fleet. */
+  public Path shareFile() {
+    return run("share.json");
+  }
+
   public Path movesFile() {
     return root.resolve("config").resolve(MovedNodes.FILE);
   }

@@ -14,9 +14,14 @@ public record MovedNodes(SortedMap<String, Long> movedAt) {
   public static final String FILE = "moves.json";
 
   public static MovedNodes read(Path file) throws IOException {
-    return Files.exists(file)
-        ? FleetDir.read(file, MovedNodes.class)
-        : new MovedNodes(new TreeMap<>());
+    if (!Files.exists(file)) {
+      return new MovedNodes(new TreeMap<>());
+    }
+    MovedNodes read = FleetDir.read(file, MovedNodes.class);
+    if (read == null || read.movedAt == null || read.movedAt.containsValue(null)) {
+      throw new BadConfig(file + " is damaged: it lacks the times of the moves");
+    }
+    return read;
   }
 
   public MovedNodes with(String node, long now) {

@@ -88,6 +88,16 @@ final class GroupCommitDisk implements Disk {
   }
 
   @Override
+  public boolean hasHeldALog() {
+    return store.hasHeldALog();
+  }
+
+  @Override
+  public void recordLog() {
+    store.recordLog();
+  }
+
+  @Override
   public Scratch scratch() {
     return store.scratch();
   }

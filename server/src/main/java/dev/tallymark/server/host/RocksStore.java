@@ -55,7 +55,8 @@ final class RocksStore implements Store {
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
 
-  private Optional<SyncMark> witnessMark = Optional.empty();
+  private List<SyncMark> witnessMarks = List.of();
+  private boolean hasHeldALog;
   private Optional<StoreWitness> witness = Optional.empty();
   private volatile boolean knownToBeCurrent;
 
@@ -124,11 +125,30 @@ final class RocksStore implements Store {
   /** Once it {@linkplain #markSyncs marks its syncs}. */
   void showTo(StoreWitness witness, Path directory) {
     try {
-      witnessMark = witness.examine(this, directory);
-      this.witness = witnessMark.map(_ -> witness);
-      knownToBeCurrent = witnessMark.isPresent() && witness.vouchesForStore();
+      witnessMarks = witness.examine(this, directory);
+      this.witness = Optional.of(witness);
+      knownToBeCurrent = isFullyWitnessed() && witness.vouchesForStore();
+      hasHeldALog = witness.hasSeenALog();
     } catch (IOException e) {
       throw failure(e);
+    }
+  }
+
+  /** Both on a disk and in memory. */
+  private boolean isFullyWitnessed() {
+    return witnessMarks.size() == 2;
+  }
+
+  @Override
+  public boolean hasHeldALog() {
+    return hasHeldALog;
+  }
+
+  @Override
+  public void recordLog() {
+    if (!hasHeldALog) {
+      hasHeldALog = true;
+      witness.ifPresent(StoreWitness::recordLog);
     }
   }
 
@@ -141,7 +161,7 @@ final class RocksStore implements Store {
   public void markCurrent() {
     if (!knownToBeCurrent) {
       knownToBeCurrent = true;
-      witness.ifPresent(StoreWitness::vouchForStore);
+      witness.filter(_ -> isFullyWitnessed()).ifPresent(StoreWitness::vouchForStore);
     }
   }
 
@@ -251,7 +271,7 @@ final class RocksStore implements Store {
       if (syncMark != null) {
         syncMark.raiseTo(last);
       }
-      witnessMark.ifPresent(mark -> tellWitness(mark, last));
+      witnessMarks.forEach(mark -> tellWitness(mark, last));
     } catch (RocksDBException e) {
       throw failure(e);
     } catch (IOException e) {
@@ -369,7 +389,7 @@ final class RocksStore implements Store {
     if (syncMark != null) {
       syncMark.close();
     }
-    witnessMark.ifPresent(SyncMark::close);
+    witnessMarks.forEach(SyncMark::close);
     unsynced.close();
     options.close();
   }

@@ -100,6 +100,13 @@ public interface Store extends AutoCloseable {
 
   default void markCurrent() {}
 
+  /** See {@link dev.tallymark.node.Disk#hasHeldALog}. */
+  default boolean hasHeldALog() {
+    return false;
+  }
+
+  default void recordLog() {}
+
   /** It ends with the store. */
   default Scratch scratch() {
     return Scratch.NONE;

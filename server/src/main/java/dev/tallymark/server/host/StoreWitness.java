@@ -1,13 +1,18 @@
 package dev.tallymark.server.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
+import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,23 +22,31 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A directory outside the data directory names the store and its last durable write. That shows
  * a data directory that has gone back in time, in whatever way. If the witness is missing, or is a
- * copy itself, the store's own {@link StoreOrigin} still shows whether it is a copy.
+ * copy itself, the store's own {@link StoreOrigin} still shows whether it is a copy. A {@link
+ * MemoryWitness} shows a volume that has gone back with both.
  *
  * <p>For any node it also vouches that a store has not gone back in time. It does so only until the
  * machine restarts, since a machine can be rolled back whole, with its witness.
+ *
+ * @param fleet tells this fleet from an earlier one in the same directory
  */
-public record StoreWitness(String node, Path directory) {
+public record StoreWitness(String node, Path directory, String fleet) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreWitness.class);
 
   private static final String VOUCHED = "VOUCHED";
+  private static final String HELD_LOG = "HELD_LOG";
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private record Testimony(String lineage, long lastWrite, boolean isOriginal) {}
 
-  /** Before the node writes to the store. Returns the mark that each sync is to raise. */
-  Optional<SyncMark> examine(RocksStore opened, Path store) throws IOException {
+  /** Before the node writes to the store. Returns the marks that each sync is to raise. */
+  List<SyncMark> examine(RocksStore opened, Path store) throws IOException {
     Optional<StoreOrigin> origin = StoreOrigin.read(store);
-    boolean putBack = mayBePutBack(origin, store, opened.lastWrite());
+    var memory = new MemoryWitness(directory);
+    Optional<MemoryWitness.Testimony> remembered = memory.testimony();
+    boolean putBack =
+        mayBePutBack(origin, store, opened.lastWrite())
+            || remembered.filter(said -> contradicts(said, origin, opened.lastWrite())).isPresent();
     if (putBack && SiteBackup.puttingBack(opened::get, node).orElse(null) instanceof Batch mark) {
       LOG.warn("{} is a copy, or is older than it was, so it counts as restored", store);
       opened.write(mark);
@@ -42,7 +55,34 @@ public record StoreWitness(String node, Path directory) {
     String lineage =
         origin.filter(_ -> !putBack).map(StoreOrigin::lineage).orElse(UUID.randomUUID().toString());
     StoreOrigin.record(store, lineage);
-    return follow(lineage, opened.lastWrite());
+    Optional<SyncMark> mark = follow(lineage, opened.lastWrite(), remembered.isPresent());
+    return Stream.concat(mark.stream(), memory.follow(lineage, opened.lastWrite()).stream())
+        .toList();
+  }
+
+  private static boolean contradicts(
+      MemoryWitness.Testimony said, Optional<StoreOrigin> origin, long lastWrite) {
+    return origin.isPresent()
+        && (!origin.get().lineage().equals(said.lineage()) || lastWrite < said.lastWrite());
+  }
+
+  /** The node has a whole copy of its depot's log. The record of that outlasts its store. */
+  void recordLog() {
+    try {
+      if (!hasSeenALog()) {
+        FleetDir.write(directory.resolve(HELD_LOG), fleet.getBytes(UTF_8));
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot write to {}: {}", directory, e.toString());
+    }
+  }
+
+  boolean hasSeenALog() {
+    try {
+      return Files.readString(directory.resolve(HELD_LOG)).equals(fleet);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** From now on, for the store that was examined last. */
@@ -98,10 +138,10 @@ public record StoreWitness(String node, Path directory) {
   }
 
   /** A node serves without a witness rather than not at all. */
-  private Optional<SyncMark> follow(String lineage, long lastWrite) {
+  private Optional<SyncMark> follow(String lineage, long lastWrite, boolean isRemembered) {
     try {
       Files.createDirectories(directory);
-      if (testimony().filter(Testimony::isOriginal).isEmpty()) {
+      if (!isRemembered || testimony().filter(Testimony::isOriginal).isEmpty()) {
         Files.deleteIfExists(directory.resolve(VOUCHED));
       }
       if (testimony().filter(said -> said.lineage.equals(lineage)).isEmpty()) {

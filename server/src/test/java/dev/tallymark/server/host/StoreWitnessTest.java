@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.Out;
-import dev.tallymark.server.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ class StoreWitnessTest {
   private Path data;
   private Path witness;
   private Path saved;
+  private String fleet = "this fleet";
 
   @BeforeEach
   void joinAPair() {
@@ -98,6 +98,35 @@ class StoreWitnessTest {
   }
 
   @Test
+  void soIsAVolumeThatWasRolledBackWithItsWitness() throws IOException {
+    copy(machine, saved);
+    assertThat(runAndSayIfRestored()).isFalse();
+    overwrite(saved, machine);
+
+    assertThat(runAndSayIfRestored()).isTrue();
+    assertThat(runAndSayIfRestored()).isFalse();
+  }
+
+  @Test
+  void anEmptyStoreKnowsThatItsNodeHasHeldALogOfThisFleet() throws IOException {
+    try (Store store = open()) {
+      assertThat(store.hasHeldALog()).isFalse();
+      store.recordLog();
+    }
+    delete(data);
+    for (int start = 0; start < 2; start++) {
+      try (Store store = open()) {
+        assertThat(store.hasHeldALog()).isTrue();
+      }
+    }
+
+    fleet = "a later one";
+    try (Store store = open()) {
+      assertThat(store.hasHeldALog()).isFalse();
+    }
+  }
+
+  @Test
   void soIsADiskFromBeforeARefillAlthoughItHasMoreWrites() throws IOException {
     for (int run = 0; run < 5; run++) {
       assertThat(runAndSayIfRestored()).isFalse();
@@ -154,7 +183,6 @@ class StoreWitnessTest {
   }
 
   @Test
-  @KnownBug("a store that went back with its witness")
   void norOnceItHasGoneBackInPlaceWithItsWitness() throws IOException {
     markCurrent();
     copy(machine, saved);
@@ -184,6 +212,15 @@ class StoreWitnessTest {
     assertThat(runAndSayIfCurrent()).isFalse();
   }
 
+  @Test
+  void norOnceItsMemoryIsLostAsInANewContainer() throws IOException {
+    markCurrent();
+    delete(new MemoryWitness(witness).directory());
+
+    assertThat(runAndSayIfCurrent()).isFalse();
+    assertThat(runAndSayIfCurrent()).isFalse();
+  }
+
   private void markCurrent() {
     try (Store store = open()) {
       store.markCurrent();
@@ -209,7 +246,7 @@ class StoreWitnessTest {
   }
 
   private Store open() {
-    var watching = Optional.of(new StoreWitness("a", witness));
+    var watching = Optional.of(new StoreWitness("a", witness, fleet));
     return new RocksPlace(data, RocksSettings.DEPOT, _ -> Optional.empty(), watching).open();
   }
 
