@@ -13,8 +13,22 @@ We did not let the check pass over such entries. A twin cannot tell what kind of
 
 **Cost.** Facts outlast their retention while their depot rests, as they do when it is switched off.
 
-**What remains.** A depot that has closed for ever still expires its facts, or it would keep them for good. And one that rests still lets a new depot join if no other does so within 15 s. A backup from before either is an old copy, and the runbook says so.
-A tester of this fix found two more such entries: a setting of the depot's clock, and the id of a new Kafka topic. Both are acknowledged to a caller and must outlive a lost disk, so they cannot be put off, and a backup from before them does lack something.
-The check cannot pass over any of these, for the reason above. That would take a new kind of point in the log, which twins and restored sites both understand, and we have not built it. `RestoredSiteTest` has a known bug for the join, the expiry and the clock.
-
 **Tried by a tester.** On real processes with a retention, a resting site was backed up, a stream and a program on it were added, and its members and a tally node restarted. Answers went on, the backup restored the site, and it then took facts of the new stream and expired its old ones. Setting the depot's allowance while it rested still made the backup an old copy.
+
+## Entries that cannot be put off
+
+**How it showed.** The backup was still an old copy once the site had let a new depot join, had its clock set, or been told of a new Kafka topic. So it was once a site that had closed for ever had expired facts.
+
+**Found by** a tester of the fix above, and by reading.
+
+**Cause.** Each of those is an entry that the twins see, and that must be written at once.
+
+**Fix.** The backup is brought up to date. Until the depot takes a later fact or close, its owner copies such entries into the catalog, each with the point that it follows (`TailReporter`, `LogTail`).
+A member whose log may be old takes each one that follows its own end. The digest shows that the result is the very log that the twins have seen, so the check is as strict as before, and the setting or the topic's id is not lost.
+
+**Test.** Five cases of `RestoredSiteTest`, with a mutant.
+
+**Cost.** The catalog has one more kind of change, which is not made while a voter runs an earlier build, and up to 32 KiB more for a site. A restored site that had closed ahead hears the catalog before it heeds a twin.
+
+**What remains.** A program's state may hold private values, and so cannot go into the catalog. A depot that has closed for ever writes such states before it expires facts, so switch it off before you back it up.
+A backup is also an old copy if both disks were lost before the catalog had heard of a later entry, or if those entries took over 32 KiB.

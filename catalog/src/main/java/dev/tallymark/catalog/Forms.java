@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -156,6 +157,7 @@ final class Forms {
             .fixed(choice.token());
         SurvivingCloses.writeAll(survived, out);
       }
+      case Change.ReportTail c -> c.tail().write(out.octet(181).text(c.depot()));
       case Change.ReportPause c -> c.pause().write(out.octet(109).text(c.depot()));
       case Change.ReportCloses c -> c.closes().write(out.octet(117).text(c.depot()));
       case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
@@ -203,6 +205,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 181 -> new Change.ReportTail(in.text(), LogTail.read(in));
       case 109 -> new Change.ReportPause(in.text(), SitePause.read(in));
       case 117 -> new Change.ReportCloses(in.text(), SiteCloses.read(in));
       case 118 ->

@@ -36,6 +36,7 @@ public final class Mandate {
       case Change.ChangePair pair -> isAt(fleet, node, pair.depot());
       case Change.ReportOldCopy report -> isAt(fleet, node, report.depot());
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
+      case Change.ReportTail report -> isAt(fleet, node, report.depot());
       case Change.ReportPause report -> isAt(fleet, node, report.depot());
       case Change.ReportCloses report -> isAt(fleet, node, report.depot());
       case Change.ReportClock report -> isAt(fleet, node, report.depot());

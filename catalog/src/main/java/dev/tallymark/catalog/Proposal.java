@@ -66,6 +66,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.ReportClock _,
           Change.ReportCloses _,
           Change.ReportPause _,
+          Change.ReportTail _,
           Change.Admit _ ->
           Optional.empty();
     };
@@ -82,6 +83,7 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
             || inner instanceof Change.ReleaseTwin
             || inner instanceof Change.ReportCloses
             || inner instanceof Change.ReportPause
+            || inner instanceof Change.ReportTail
             || (inner instanceof Change.Admit admit && !admit.endedStreams().isEmpty())
         ? Optional.empty()
         : Optional.of(new Proposal(id, basis, change, false));

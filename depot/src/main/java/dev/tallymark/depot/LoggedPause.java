@@ -19,6 +19,10 @@ import java.util.random.RandomGenerator;
 record LoggedPause(Log log, Lead lead, RandomGenerator random) {
   private static final long NO_PROGRAM = Long.MAX_VALUE - 1;
 
+  static boolean wrote(Entry entry) {
+    return entry instanceof Entry.State state && state.program() == NO_PROGRAM;
+  }
+
   /** Whether committed or not. */
   Optional<ClosedAhead> read() {
     return log.lastState(NO_PROGRAM)

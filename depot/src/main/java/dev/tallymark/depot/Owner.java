@@ -47,6 +47,7 @@ final class Owner {
   private final PausePromise pause;
   private final ClockReporter clockReporter;
   private final ClosesReporter closesReporter;
+  private final TailReporter tailReporter;
   private final TimeLimits limits;
   private final Catalog catalog;
   private final String depot;
@@ -91,6 +92,7 @@ final class Owner {
             releaseFeeds);
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
+    tailReporter = new TailReporter(site.depot(), catalog, log, lead, pause);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     this.catalog = catalog;
     depot = site.depot();
@@ -141,11 +143,13 @@ final class Owner {
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
     pause.report();
+    tailReporter.report();
   }
 
   void logCommitted() {
     pause.report();
     reaper.logCommitted();
+    tailReporter.report();
   }
 
   boolean holdsFeeds() {

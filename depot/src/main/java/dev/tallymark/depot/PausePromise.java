@@ -108,6 +108,11 @@ final class PausePromise {
         .isPresent();
   }
 
+  /** The same, but also of a close for ever, and once the time of the close has come. */
+  boolean hasTakenNothingSinceItsCloseAhead() {
+    return status().closedAhead().filter(ahead -> !hasGoneOn(ahead, log.length())).isPresent();
+  }
+
   /** Whether the catalog has yet to hear something. */
   boolean isUnsettled() {
     return next().isPresent();

@@ -23,6 +23,10 @@ record SourceTopics(Log log, Lead lead, RandomGenerator random) {
 
   private static final long NO_PROGRAM = Long.MAX_VALUE;
 
+  static boolean wrote(Entry.State state) {
+    return state.program() == NO_PROGRAM;
+  }
+
   /** Adds these to the log unless they are there. Returns all, whether committed or not. */
   Map<String, String> note(Map<String, String> news) {
     SequencedMap<String, String> ids =

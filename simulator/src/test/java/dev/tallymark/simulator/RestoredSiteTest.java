@@ -18,6 +18,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -88,7 +89,6 @@ class RestoredSiteTest {
   }
 
   @Test
-  @KnownBug("the site that was restored")
   void andThoughItHasLetADepotJoin() {
     FakeDisk.Copy backup = closeAheadAndBackUp();
     fleet.catalog.apply(new Change.AddSite("d001", site("d001"), "a hash"));
@@ -103,7 +103,6 @@ class RestoredSiteTest {
   }
 
   @Test
-  @KnownBug("the site that had closed for ever")
   void andThoughItHasClosedForEverAndExpiredFacts() {
     fleet = new ScriptedFleet(2, 2, 1);
     fleet.deploy("missing", missing.source());
@@ -126,7 +125,6 @@ class RestoredSiteTest {
   }
 
   @Test
-  @KnownBug("the site whose clock was set")
   void andThoughItsAllowanceHasBeenSet() {
     FakeDisk.Copy backup = closeAheadAndBackUp();
     fleet.member("d000-a").call(node -> node.setClock(OptionalLong.of(3_000), _ -> {}));
@@ -137,6 +135,51 @@ class RestoredSiteTest {
     assertThat(health("d000-a"))
         .as("the site whose clock was set")
         .isInstanceOf(Health.Serving.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void andAfterSeveralSuchEntriesOfWhichItLosesNone(String node) {
+    fleet.scan("kept", "d000", HOUR, "arrive");
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    for (long allowance : List.of(3_000L, 4_000L)) {
+      fleet.member("d000-a").call(it -> it.setClock(OptionalLong.of(allowance), _ -> {}));
+      fleet.member("d000-a").call(it -> it.noteSources(Map.of("topic", "id" + allowance), _ -> {}));
+      fleet.world.run(5_000);
+      fleet.member("d000-a").crash();
+      fleet.member("d000-a").start();
+      fleet.settle();
+    }
+    restore(backup, node);
+    for (int look = 0; look < 100; look++) {
+      fleet.world.run(100);
+      assertThat(health("d000-a")).asString().doesNotContain("old copy");
+    }
+
+    assertThat(fleet.member("d000-a").node().closeAllowanceMillis()).hasValue(4_000);
+    var topics = new TreeMap<String, String>();
+    fleet
+        .member("d000-a")
+        .call(it -> it.noteSources(Map.of(), ids -> ids.ifPresent(topics::putAll)));
+    fleet.settle();
+    assertThat(topics).containsEntry("topic", "id4000");
+    fleet.world.setWallMillis(30 * HOUR);
+    fleet.world.run(20_000);
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("kept", "d000", HOUR));
+  }
+
+  @Test
+  void butNotIfAFactCameBetweenThem() {
+    FakeDisk.Copy backup = closeAheadAndBackUp();
+    fleet.member("d000-a").call(node -> node.noteSources(Map.of("topic", "one"), _ -> {}));
+    fleet.settle();
+    fleet.scan("new", "d000", 20 * HOUR + 1, "arrive");
+    fleet.member("d000-a").call(node -> node.noteSources(Map.of("topic", "two"), _ -> {}));
+    fleet.settle();
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a")).asString().contains("old copy");
   }
 
   /** It may have seen more of the log than the others, so only the operator can give it up. */

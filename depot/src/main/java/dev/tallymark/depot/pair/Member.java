@@ -1,13 +1,17 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +77,7 @@ public final class Member {
     learn(Pair.of(self.site()));
     peers.follow(self.site(), self.pair());
     stopIfOldCopy();
+    takeTailFromCatalog();
     if (self.site().isWrittenOff()) {
       enter(null);
     }
@@ -297,6 +302,28 @@ public final class Member {
     }
   }
 
+  /**
+   * A copy that may be old takes the entries that the catalog has of the depot's rest. Each was
+   * committed after just the history that this log has, as its digest shows.
+   */
+  private void takeTailFromCatalog() {
+    boolean mayBeOld = self.isRestored() || self.oldCopies.lacking().isPresent();
+    if (!mayBeOld
+        || streaming()
+        || isRetired()
+        || !self.isMember()
+        || self.standing().synced() == 0) {
+      return;
+    }
+    for (LogTail.Step step : self.site().status().tail().steps()) {
+      if (self.log.end().equals(new Point(step.from().position(), step.from().digest()))) {
+        enter(null); // a session counts on the log standing still
+        self.log.append(List.of(Entries.read(new In(step.entryBytes()))));
+        self.note("takes an entry that its copy lacked from the catalog");
+      }
+    }
+  }
+
   /** An owner with no session opens one. */
   private void open() {
     boolean may = orientation.done() && !self.fencedOff() && !isRetired();
@@ -348,6 +375,7 @@ public final class Member {
     if (!isRetired()) {
       mending.tick(lost != null);
     }
+    takeTailFromCatalog();
     orientation.tick();
     open();
     failover.tick();

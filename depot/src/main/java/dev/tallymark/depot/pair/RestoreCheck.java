@@ -109,7 +109,7 @@ final class RestoreCheck {
     }
     if (reply instanceof Reply.Ack ack) {
       say(twin, new Forward.Gone(ack.flow()));
-    } else if (reply instanceof Reply.Open open) {
+    } else if (reply instanceof Reply.Open open && !mayYetTakeATail()) {
       List<LogPoint> points = Order.decode(open.have()).points().toList();
       points.stream().max(BY_POSITION).ifPresent(named::add);
       points.stream()
@@ -120,6 +120,11 @@ final class RestoreCheck {
         finish(Optional.empty());
       }
     }
+  }
+
+  /** A fresh catalog may have the entries that the log lacks. The twins are asked again. */
+  private boolean mayYetTakeATail() {
+    return needsEveryTwin && !catalogIsFresh && self.site().status().closedAhead().isPresent();
   }
 
   /** The furthest point that a twin or the catalog has seen committed. */

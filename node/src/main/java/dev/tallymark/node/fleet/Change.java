@@ -178,6 +178,9 @@ public sealed interface Change {
    */
   record ReportClock(String depot, ClosingClock clock) implements Change {}
 
+  /** The depot has committed these entries. A tail that ends later replaces an earlier one. */
+  record ReportTail(String depot, LogTail tail) implements Change {}
+
   /** The depot has committed these closes. */
   record ReportCloses(String depot, SiteCloses closes) implements Change {}
 

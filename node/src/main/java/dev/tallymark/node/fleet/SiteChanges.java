@@ -74,6 +74,15 @@ final class SiteChanges {
         : Transition.unchanged(fleet, true);
   }
 
+  static Transition reportTail(Fleet fleet, Change.ReportTail report) {
+    if (!(fleet.sites().get(report.depot()) instanceof Site site)) {
+      return Transition.unchanged(fleet, false);
+    }
+    return report.tail().end() > site.status().tail().end()
+        ? with(fleet, site, site.status().with(report.tail()))
+        : Transition.unchanged(fleet, true);
+  }
+
   static Transition writeOff(Fleet fleet, Change.WriteOffSite change) {
     Site site = fleet.sites().get(change.depot());
     if (site == null || site.joinedAt().isEmpty() || site.isWrittenOff()) {

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param closedAhead its last close ahead of the clock
  * @param clock present once the admin has set it
  * @param sparesSince the epoch that began when a spare was last added or removed, or 0
+ * @param tail what it has written since a close ahead, for a backup that lacks that
  */
 public record SiteStatus(
     Optional<LogPoint> lacks,
@@ -21,7 +22,8 @@ public record SiteStatus(
     Optional<ClosingClock> clock,
     long sparesSince,
     SiteCloses closes,
-    Optional<SitePause> pause) {
+    Optional<SitePause> pause,
+    LogTail tail) {
   public static final SiteStatus ORDINARY =
       new SiteStatus(
           Optional.empty(),
@@ -30,7 +32,8 @@ public record SiteStatus(
           Optional.empty(),
           0,
           SiteCloses.UNKNOWN,
-          Optional.empty());
+          Optional.empty(),
+          LogTail.NONE);
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
@@ -39,6 +42,7 @@ public record SiteStatus(
   private static final int SPARES_TAG = 9;
   private static final int CLOSES_TAG = 17;
   private static final int PAUSE_TAG = 23;
+  private static final int TAIL_TAG = 29;
 
   /** How far the promise about its last close ahead has come, if it has begun. */
   public Optional<SitePause.Stage> pauseStage() {
@@ -53,34 +57,39 @@ public record SiteStatus(
   }
 
   SiteStatus lacking(Optional<LogPoint> point) {
-    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince, closes, pause);
+    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince, closes, pause, tail);
   }
 
   SiteStatus with(ClosedAhead ahead) {
-    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes, pause);
+    return new SiteStatus(
+        lacks, Optional.of(ahead), writeOff, clock, sparesSince, closes, pause, tail);
   }
 
   SiteStatus with(WriteOff written) {
     return new SiteStatus(
-        lacks, closedAhead, Optional.of(written), clock, sparesSince, closes, pause);
+        lacks, closedAhead, Optional.of(written), clock, sparesSince, closes, pause, tail);
   }
 
   SiteStatus with(ClosingClock set) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes, pause);
+        lacks, closedAhead, writeOff, Optional.of(set), sparesSince, closes, pause, tail);
   }
 
   SiteStatus withSparesSince(long epoch) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes, pause);
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch, closes, pause, tail);
   }
 
   SiteStatus with(SiteCloses told) {
-    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, told, pause);
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, told, pause, tail);
   }
 
   SiteStatus with(SitePause told) {
     return new SiteStatus(
-        lacks, closedAhead, writeOff, clock, sparesSince, closes, Optional.of(told));
+        lacks, closedAhead, writeOff, clock, sparesSince, closes, Optional.of(told), tail);
+  }
+
+  SiteStatus with(LogTail told) {
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, sparesSince, closes, pause, told);
   }
 
   public void write(Out out) {
@@ -98,6 +107,7 @@ public record SiteStatus(
             Optional.of(closes).filter(told -> !told.equals(SiteCloses.UNKNOWN)),
             SiteCloses::write)
         .putIfPresent(PAUSE_TAG, pause, SitePause::write)
+        .putIfPresent(TAIL_TAG, Optional.of(tail).filter(it -> it.end() > 0), LogTail::write)
         .write(out);
   }
 
@@ -110,6 +120,7 @@ public record SiteStatus(
         fields.get(CLOCK_TAG, ClosingClock::read),
         fields.get(SPARES_TAG, In::natural).orElse(0L),
         fields.get(CLOSES_TAG, SiteCloses::read).orElse(SiteCloses.UNKNOWN),
-        fields.get(PAUSE_TAG, SitePause::read));
+        fields.get(PAUSE_TAG, SitePause::read),
+        fields.get(TAIL_TAG, LogTail::read).orElse(LogTail.NONE));
   }
 }

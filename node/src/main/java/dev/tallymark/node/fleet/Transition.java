@@ -93,6 +93,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
       case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
+      case Change.ReportTail report -> SiteChanges.reportTail(fleet, report);
       case Change.ReportPause report -> SiteChanges.reportPause(fleet, report);
       case Change.ReportCloses report -> SiteChanges.reportCloses(fleet, report);
       case Change.ReportClock report -> SiteChanges.reportClock(fleet, report);
