@@ -110,7 +110,7 @@ final class PausePromise {
 
   /** The same, but also of a close for ever, and once the time of the close has come. */
   boolean hasTakenNothingSinceItsCloseAhead() {
-    return status().closedAhead().filter(ahead -> !hasGoneOn(ahead, log.length())).isPresent();
+    return status().closedAhead().filter(last -> !hasGoneOn(last, log.length())).isPresent();
   }
 
   /** Whether the catalog has yet to hear something. */

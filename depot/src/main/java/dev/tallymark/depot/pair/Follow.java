@@ -112,6 +112,8 @@ final class Follow extends Session {
     self.time.heard(append.wallMillis());
     probe = Math.max(probe, append.probe());
     long before = self.log.length();
+    // First too, so that the news reaches the disk with these entries.
+    self.log.commit(Math.min(append.committed(), before));
     if (append.from().position() <= before) {
       apply(append);
     } else if (early.size() < MAX_EARLY_APPENDS && earlyWeight < MAX_EARLY_WEIGHT) {
