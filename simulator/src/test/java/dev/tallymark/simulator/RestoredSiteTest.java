@@ -55,7 +55,7 @@ class RestoredSiteTest {
     fleet.scan("old", "d000", 1, "arrive");
     FakeDisk.Copy backup = closeAheadAndBackUp();
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
-    fleet.world.run(40_000);
+    assertThatTheLogRestsFor(40_000);
     restore(backup, "d000-a");
     fleet.settle();
     assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
@@ -77,7 +77,7 @@ class RestoredSiteTest {
                 .changes()
                 .followedBy(new Source("schema.dl", grown), known.newest())
                 .orElseThrow()));
-    fleet.world.run(15_000);
+    assertThatTheLogRestsFor(15_000);
     restore(backup, "d000-a");
     fleet.settle();
 
@@ -201,6 +201,12 @@ class RestoredSiteTest {
     fleet.settle();
 
     assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+  }
+
+  private void assertThatTheLogRestsFor(long millis) {
+    long length = fleet.member("d000-a").node().log().length();
+    fleet.world.run(millis);
+    assertThat(fleet.member("d000-a").node().log().length()).isEqualTo(length);
   }
 
   private FakeDisk.Copy closeAheadAndBackUp() {
