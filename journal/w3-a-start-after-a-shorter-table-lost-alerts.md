@@ -25,9 +25,7 @@ A program that is already running is not planned again for this, so rows that it
 **Tried by a tester.** No row was lost by 159 random readers and twelve written ones, with starts at and between tables. The written ones were deployed before and after the tables were put, and all tally nodes were killed during the hand-over.
 Three things got worse at commit ab3bef8f. After 120 to 200 tables, a new reader that waits until a scan's `due` took 30 s to plan or was refused, with any `start`. After two tables within one window, rows that the middle one gave before the start came again. And for one window after a table, a reader with a fixed window and no time in its row needed older facts than its own.
 
-**A second reader of the checks** found both changes right in what they newly demand, and found that this commit drops no demand for a row. They are not quite as strict as before. Both accept the rows that come again after two tables.
+**A second reader of the checks** found both changes right in what they newly demand, and found that this commit drops no demand for a row. They were not quite as strict as before. Both accepted the rows that come again after two tables.
 `VersionModels` also counted tables of relations that the program does not read, so a first version could give a true row whose only derivation after the start is past that version's end. And where `history.py` meets a replacement with `handover=false` at the program's very start, it no longer demands the rows that this version hands to a later table.
 
-[The first](many-tables-barred-a-reader-with-a-start.md) and [the third](a-fixed-window-was-refused-just-after-a-table.md) of the tester's finds have entries of their own, and so has [the flaw in `VersionModels`](the-simulator-excused-rows-for-unread-tables.md). The second is open, and `QuestionsAcrossTablesTest` pins it with `@KnownBug`.
-
-- After two tables within one window, a row that the table in between gave before the start comes again. `Handover` joins the first table's open rows with what the last had made final, and does not subtract those of the tables in between. That would take a negation over one more copy of the rules for each pair of tables, and a mistake in it would lose rows, so it was not built. The simulator and the promise check accept such rows.
+Each has its own entry: [many tables](many-tables-barred-a-reader-with-a-start.md), [rows that came again](rows-from-before-a-start-came-again-after-two-tables.md), [the fixed window](a-fixed-window-was-refused-just-after-a-table.md), and [the flaw in `VersionModels`](the-simulator-excused-rows-for-unread-tables.md).

@@ -57,14 +57,20 @@ public final class Compiler {
   /**
    * @param own the version's rules as they were written
    * @param isProbe whether even those were put together from the rules of an accepted program
+   * @param plainer the same run with a plainer hand-over, in case this one cannot be planned
    */
-  record Run(Analysis own, Analysis analysis, StartPoint startPoint, boolean isProbe) {
+  record Run(
+      Analysis own,
+      Analysis analysis,
+      StartPoint startPoint,
+      boolean isProbe,
+      Optional<Supplier<Result<Run>>> plainer) {
     Run(Analysis own, Analysis analysis, StartPoint startPoint) {
-      this(own, analysis, startPoint, false);
+      this(own, analysis, startPoint, false, Optional.empty());
     }
 
     Run asProbe() {
-      return new Run(own, analysis, startPoint, true);
+      return new Run(own, analysis, startPoint, true, plainer);
     }
   }
 
@@ -166,12 +172,20 @@ public final class Compiler {
   /** The rules of one run, with those that take over rows from its predecessors. */
   static Result<Run> analyze(
       Program program, StartPoint startPoint, Function<Predecessor, Result<Program>> check) {
+    return analyze(program, startPoint, check, true);
+  }
+
+  private static Result<Run> analyze(
+      Program program,
+      StartPoint startPoint,
+      Function<Predecessor, Result<Program>> check,
+      boolean mayShare) {
     RunScope scope = startPoint.scope();
     Result<Analysis> own = Analyzer.analyze(ScopedProgram.of(program, scope));
     if (scope.predecessors().isEmpty() || own.value().isEmpty()) {
       return own.then(analysis -> Result.of(new Run(analysis, analysis, startPoint), List.of()));
     }
-    var handover = new Handover(own.orElseThrow(), startPoint);
+    var handover = new Handover(own.orElseThrow(), startPoint, mayShare);
     Program later = own.orElseThrow().program();
     for (Predecessor one : scope.predecessors()) {
       // If this build refuses the old rules, it cannot tell what they derive.
@@ -187,8 +201,22 @@ public final class Compiler {
     }
     var narrowed =
         new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
-    return (handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program()))
-        .then(analysis -> Result.of(new Run(own.orElseThrow(), analysis, narrowed), List.of()));
+    Result<Analysis> whole =
+        handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program());
+    // The guards and the shared copy look values up in further relations, which blinding may bar.
+    var unguarded =
+        new StartPoint(startPoint.start(), startPoint.since(), scope.comparedWith(List.of()));
+    Optional<Supplier<Result<Run>>> plainer =
+        handover.hasGuards() || handover.shares()
+            ? Optional.of(
+                () -> analyze(program, unguarded, check, handover.hasGuards() && mayShare))
+            : Optional.empty();
+    if (whole.value().isEmpty() && plainer.isPresent()) {
+      return plainer.orElseThrow().get();
+    }
+    return whole.then(
+        analysis ->
+            Result.of(new Run(own.orElseThrow(), analysis, narrowed, false, plainer), List.of()));
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */
@@ -251,6 +279,16 @@ public final class Compiler {
    * its end. Either all derivations of a row are dropped so, or none is.
    */
   static Result<Compiled> plan(Run run, Layout layout, StartPoint startPoint) {
+    Result<Compiled> planned = planAsItIs(run, layout, startPoint);
+    return planned.value().isEmpty() && run.plainer.isPresent()
+        ? run.plainer
+            .orElseThrow()
+            .get()
+            .then(plainer -> plan(run.isProbe ? plainer.asProbe() : plainer, layout, startPoint))
+        : planned;
+  }
+
+  private static Result<Compiled> planAsItIs(Run run, Layout layout, StartPoint startPoint) {
     Analysis whole = run.analysis;
     var planning = new Planning(run, layout);
     long until = startPoint.scope().until();

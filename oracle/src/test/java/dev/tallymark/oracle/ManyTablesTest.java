@@ -26,6 +26,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,6 +73,22 @@ class ManyTablesTest {
     assertThat(withHandover).isPositive();
   }
 
+  @Test
+  void theyKeepACopyEachIfBlindedValuesCannotBeLookedUpInASharedOne() {
+    Schema blinded =
+        Language.schema(new Source("schema.dl", RandomCases.BLINDED_SCHEMA)).orElseThrow();
+    String program =
+        """
+        .decl o(parcel: symbol) .output o
+        o(p) :- scan{parcel: p, depot: d, at: t, due: x}, quota(_, w), !quota(p, _),
+            count : { move{parcel: p, depot: e, at: u}, t < u, u <= x + w } < 2.
+        """;
+
+    var source = new Source("program.dl", program);
+    assertThat(Compiler.compile(blinded, source, LAYOUT, startAfter(predecessors(""))).value())
+        .isPresent();
+  }
+
   private static List<Predecessor> predecessors(String source) {
     var all = new ArrayList<Predecessor>();
     for (int table = TABLES - 1; table >= 0; table--) {
@@ -98,9 +115,13 @@ class ManyTablesTest {
     return new Case(drawn.schema(), statics, drawn.depots(), drawn.program(), 0, drawn.history());
   }
 
-  private static Plan plan(String program, List<Predecessor> predecessors) {
+  private static StartPoint startAfter(List<Predecessor> predecessors) {
     var scope = new RunScope(Time.FOR_EVER, namesOf(TABLES), List.of(), predecessors);
-    StartPoint start = new StartPoint(START, OptionalLong.empty(), scope).ofVersionFrom(TABLES);
+    return new StartPoint(START, OptionalLong.empty(), scope).ofVersionFrom(TABLES);
+  }
+
+  private static Plan plan(String program, List<Predecessor> predecessors) {
+    StartPoint start = startAfter(predecessors);
     return Compiler.compile(SCHEMA, new Source("program.dl", program), LAYOUT, start)
         .orElseThrow()
         .plan();

@@ -157,14 +157,39 @@ final class VersionModels {
 
   /**
    * The same for a table that was replaced by the program's start, and makes the row final within
-   * the version's time.
+   * the version's time. No table in between may have given it.
    */
   private boolean wasOpenUnderAnEarlierTable(
       Row row, ProgramModel model, long from, long start, long until) {
     List<Stretch> earlier = beforeStart();
-    return !earlier.isEmpty()
-        && model.coveredBy(Math.max(from, earlier.getLast().through)).contains(row)
-        && earlier.stream().anyMatch(one -> one.model.givenBetween(start, until).contains(row));
+    if (earlier.isEmpty()
+        || !model.coveredBy(Math.max(from, earlier.getLast().through)).contains(row)) {
+      return false;
+    }
+    for (Stretch one : earlier.reversed()) {
+      if (one.model.givenBetween(start, until).contains(row)) {
+        return true;
+      }
+      if (one.model.givenBetween(one.after, one.through).contains(row)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the first source, had it run all along, would have given the row by the start. */
+  private boolean wasFinalAtTheStart(Row row, List<Stretch> all) {
+    long start = stretches().getFirst().after;
+    for (int place = 0; place < all.size() && all.get(place).after < start; place++) {
+      Stretch one = all.get(place);
+      long through = Math.min(one.through, start);
+      List<Stretch> givers =
+          one.model.coveredBy(one.after).contains(row) ? all.subList(0, place + 1) : List.of(one);
+      if (givers.stream().anyMatch(it -> it.model.givenBetween(one.after, through).contains(row))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The stretches that the first source would have had under its own earlier tables. */
@@ -210,6 +235,7 @@ final class VersionModels {
     long open = Math.max(old.through, stretches().getFirst().after);
     return old.model.followingFrom(Time.FOR_EVER).stream()
         .filter(row -> !old.model.isFinalThrough(row, open))
+        .filter(row -> old.through > stretches().getFirst().after || !wasFinalAtTheStart(row, all))
         .filter(row -> stretches().stream().noneMatch(one -> owes(one, row, one.through)))
         .filter(
             row ->

@@ -13,6 +13,7 @@ import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.question.Ask;
 import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A question gives every answer after the start that it names, whatever tables came between. */
@@ -34,6 +36,14 @@ class QuestionsAcrossTablesTest {
       """
       .decl o(parcel: symbol, at: time) .output o
       o(p, t) :- scan{parcel: p, at: t}, patience(w), !{ scan{parcel: p, at: u}, t < u, u <= t + w }.
+      """;
+
+  private static final String SILENT =
+      """
+      .decl o(parcel: symbol) .output o
+      .decl silent(parcel: symbol, at: time)
+      silent(p, t) :- scan{parcel: p, at: t}, patience(w),
+          !{ scan{parcel: p, at: u}, t < u, u <= t + w }.
       """;
 
   private final QuestionFleet fleet =
@@ -120,7 +130,6 @@ class QuestionsAcrossTablesTest {
   }
 
   @Test
-  @KnownBug("the rows from before the start")
   void aRowThatATableInBetweenGaveBeforeTheStartDoesNotComeAgain() {
     putPatience(5, 130);
     putPatience(3, 135);
@@ -131,6 +140,63 @@ class QuestionsAcrossTablesTest {
     assertThat(parcelsOf(ask))
         .as("the rows from before the start")
         .doesNotContainAnyElementsOf(hours(126, 130));
+  }
+
+  @Test
+  void norIfItsWindowIsInAnotherRelation() {
+    assertThat(afterTwoTables(SILENT + "o(p) :- silent(p, _)."))
+        .containsExactlyElementsOf(
+            hours(119, 157).stream().filter(it -> it < 126 || it > 135).toList());
+  }
+
+  @Test
+  @KnownBug("the rows from before the start")
+  void norIfThatIsJoinedWithAnotherFact() {
+    assertThat(
+            afterTwoTables(
+                SILENT + "o(p) :- silent(p, t), scan{parcel: p, at: u}, u <= t, t - 1h <= u."))
+        .as("the rows from before the start")
+        .doesNotContainAnyElementsOf(hours(126, 130));
+  }
+
+  /** A later scan is within the 5 hours of the table in between, and beyond the 3 of the last. */
+  @Test
+  void aRowThatTheTableInBetweenRefutedStillComes() {
+    fleet.play(new Fact("scan", "d000", 128 * HOUR, List.of("1", "d000", 128 * HOUR)));
+    fleet.play(new Fact("scan", "d000", 132 * HOUR, List.of("1", "d000", 132 * HOUR)));
+    String source =
+        MISSING
+            + "o(p, t) :- scan{parcel: p, at: t}, patience(w), w > 10h, !{ scan{parcel: p, at: u}, u = t + 20h }.";
+
+    assertThat(afterTwoTables(source)).contains(1);
+  }
+
+  private List<Integer> afterTwoTables(String source) {
+    putPatience(5, 130);
+    putPatience(3, 135);
+    scanEveryHour(100, 160);
+    return parcelsOf(
+        fleet.start(source, Optional.of(StartPoint.at(138 * HOUR)), OptionalLong.empty()));
+  }
+
+  /** The last two tables begin at 130 and 135 hours. */
+  @ParameterizedTest
+  @CsvSource({"20, 5, 3, 132", "20, 5, 3, 142", "20, 10, 3, 138", "4, 20, 3, 138", "20, 3, 5, 138"})
+  void theAnswersBeforeAndAfterAStartAreThoseOfOneQuestion(
+      int first, int second, int third, int hour) {
+    putPatience(first, 50);
+    putPatience(second, 130);
+    putPatience(third, 135);
+    scanEveryHour(110, 160);
+
+    var both =
+        new ArrayList<>(
+            parcelsOf(fleet.start(MISSING, Optional.empty(), OptionalLong.of(hour * HOUR))));
+    both.addAll(
+        parcelsOf(
+            fleet.start(MISSING, Optional.of(StartPoint.at(hour * HOUR)), OptionalLong.empty())));
+
+    assertThat(both).containsExactlyInAnyOrderElementsOf(hours(110, 160 - third));
   }
 
   /** Both tables give the rule the same bindings, so no row can fall between them. */

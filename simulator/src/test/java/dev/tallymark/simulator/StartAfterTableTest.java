@@ -77,6 +77,26 @@ class StartAfterTableTest {
     assertThat(parcelsOf(program)).contains("open", "open for long", "own");
   }
 
+  /** The table in between gave one row at 21 hours, and handed another over at 21.5. */
+  @Test
+  void noneComesThatWasFinalUnderATableInBetweenEvenAfterAResume() {
+    ann.putRegion("ten  hours", HOUR);
+    ann.putRegion("3 h", 20 * HOUR);
+    ann.putRegion("2h", 21 * HOUR);
+    fleet.scan("open", "d000", 16 * HOUR, "arrive");
+    fleet.scan("given", "d000", 18 * HOUR, "arrive");
+    fleet.scan("handed over", "d000", 18 * HOUR + HOUR / 2, "arrive");
+    Deployment program = ann.deploy("p", MISSING, START);
+    close(23);
+    Deployment now = ann.now("p");
+    fleet.catalog.apply(
+        new Change.ResumeProgram(
+            now.id(), 1, CompiledProgram.compile(now, fleet.genesis(), now.startAfter(23 * HOUR))));
+    close(100);
+
+    assertThat(parcelsOf(program)).containsExactly("open");
+  }
+
   /** The founding table puts d000 in no region, so the longer wait applies. */
   @Test
   void theyComeFromAFoundingTableWhoseRelationIsAnOutput() {

@@ -72,6 +72,15 @@ class VersionModelsTest {
     assertThat(modelsBetween(40, 60).isInTenure(ROW, 1)).isFalse();
   }
 
+  @Test
+  void aRowThatATableInBetweenGaveIsRefused() {
+    scan(26);
+    put("quota", 30, "P", 5L);
+    put("quota", 35, "P", 3L);
+
+    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+  }
+
   private void scan(long at) {
     requireNonNull(cluster.depots().get("d000"))
         .facts()

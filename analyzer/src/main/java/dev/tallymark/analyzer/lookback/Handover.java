@@ -19,10 +19,12 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds to a version the rows that would otherwise fall between it and an earlier one.
@@ -67,10 +69,16 @@ public final class Handover {
   /** By the outputs that are taken over, and the time by which those rows were final. */
   private final Map<List<Object>, List<Earlier>> endlessTables = new LinkedHashMap<>();
 
+  private final boolean mayShare;
+  private @Nullable FinalBeforeStart finalBeforeStart;
+  private boolean shares;
+  private boolean hasGuards;
   private boolean lacksSchema;
   private int padding;
 
-  public Handover(Analysis own, StartPoint startPoint) {
+  /** {@code mayShare} lets many earlier tables share one copy of the rules. */
+  public Handover(Analysis own, StartPoint startPoint, boolean mayShare) {
+    this.mayShare = mayShare;
     this.own = own;
     this.startPoint = startPoint;
     relations = new LinkedHashMap<>(own.program().relations());
@@ -107,7 +115,8 @@ public final class Handover {
     }
     needed.add(predecessor);
     var one = new Earlier(predecessor, old, used, boundary, "before " + needed.size() + "/");
-    if (predecessor.source().isEmpty()
+    if (mayShare
+        && predecessor.source().isEmpty()
         && last == Time.FOR_EVER
         && first == Time.NEVER
         && boundary.lastDated() <= startPoint.start()
@@ -133,6 +142,42 @@ public final class Handover {
         .forEach(rule -> rules.add(adopted(rule, old, prefix, last)));
     giveWhatBothDerive(boundary.dated(), Time.NEVER, one.predecessor, prefix + DATED);
     giveWhatBothDerive(others, first, one.predecessor, prefix);
+    leaveOutWhatWasFinal(one);
+  }
+
+  /** Each copy of a relation has its rules in the order in which this version has them. */
+  private void leaveOutWhatWasFinal(Earlier one) {
+    if (startPoint.scope().earlierTables().isEmpty()) {
+      return;
+    }
+    if (finalBeforeStart == null) {
+      finalBeforeStart = new FinalBeforeStart(own, startPoint.scope(), relations);
+      rules.addAll(finalBeforeStart.rules());
+    }
+    if (!finalBeforeStart.concerns(one.predecessor, one.analysis)) {
+      return;
+    }
+    for (String relation : own.program().relations().keySet()) {
+      for (String copy : List.of(OPEN, EARLY, DATED + OPEN, DATED + EARLY)) {
+        if (relations.containsKey(one.prefix + copy + relation)) {
+          List<List<Literal>> guards = finalBeforeStart.guardsOf(relation);
+          addToEachRule(one.prefix + copy + relation, guards);
+          hasGuards |= guards.stream().anyMatch(some -> !some.isEmpty());
+        }
+      }
+    }
+  }
+
+  private void addToEachRule(String relation, List<List<Literal>> literals) {
+    Iterator<List<Literal>> next = literals.iterator();
+    rules.replaceAll(
+        rule ->
+            rule.head().relation().equals(relation)
+                ? new Rule(
+                    rule.head(),
+                    Stream.concat(rule.body().stream(), next.next().stream()).toList(),
+                    rule.span())
+                : rule);
   }
 
   /** They differ only in their tables and their ends. */
@@ -144,11 +189,17 @@ public final class Handover {
       alike.forEach(one -> takeOver(one, outputs, Time.NEVER, Time.FOR_EVER));
       return;
     }
+    shares = true;
     List<TablePeriods.Period> periods =
         alike.stream()
-            .map(one -> new TablePeriods.Period(one.predecessor, one.boundary.lastCandidate()))
+            .map(
+                one ->
+                    new TablePeriods.Period(
+                        one.predecessor.tables(),
+                        one.predecessor.until(),
+                        one.boundary.lastCandidate()))
             .toList();
-    long last = periods.stream().mapToLong(TablePeriods.Period::lastCandidate).max().orElseThrow();
+    long last = periods.stream().mapToLong(TablePeriods.Period::bound).max().orElseThrow();
     String prefix = latest.prefix;
     List<Rule> old = oldRules(latest, Time.FOR_EVER);
     List<Rule> open =
@@ -206,6 +257,16 @@ public final class Handover {
    */
   public boolean lacksSchema() {
     return lacksSchema;
+  }
+
+  /** Whether {@link #program} has let earlier tables share one copy of the rules. */
+  public boolean shares() {
+    return shares;
+  }
+
+  /** Whether {@link #program} has guards against rows that were final before the start. */
+  public boolean hasGuards() {
+    return hasGuards;
   }
 
   public Program program() {

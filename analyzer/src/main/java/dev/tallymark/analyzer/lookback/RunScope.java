@@ -23,12 +23,15 @@ import java.util.stream.Stream;
  *     the position of their output, so all versions of a program must have one order.
  * @param predecessors the versions from which it {@linkplain Handover takes over} rows, latest
  *     first
+ * @param earlierTables those under which such a row may have been final before the start. There are
+ *     none without a predecessor.
  */
 public record RunScope(
     long until,
     SortedMap<String, String> tables,
     List<String> outputs,
-    List<Predecessor> predecessors) {
+    List<Predecessor> predecessors,
+    List<EarlierTables> earlierTables) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
@@ -37,6 +40,14 @@ public record RunScope(
 
   public RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
     this(until, tables, outputs, List.of());
+  }
+
+  public RunScope(
+      long until,
+      SortedMap<String, String> tables,
+      List<String> outputs,
+      List<Predecessor> predecessors) {
+    this(until, tables, outputs, predecessors, List.of());
   }
 
   /** The name under which plans read one table of a static relation. */
@@ -69,16 +80,25 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, predecessors);
+    return new RunScope(time, tables, outputs, predecessors, earlierTables);
   }
 
   public RunScope after(List<Predecessor> earlier) {
-    return new RunScope(until, tables, outputs, earlier);
+    return new RunScope(
+        until, tables, outputs, earlier, earlier.isEmpty() ? List.of() : earlierTables);
+  }
+
+  public RunScope comparedWith(List<EarlierTables> others) {
+    return new RunScope(until, tables, outputs, predecessors, others).after(predecessors);
   }
 
   /** The names of the later tables that the run reads, for itself or for a predecessor. */
   public List<String> allTables() {
-    return Stream.concat(Stream.of(tables), predecessors.stream().map(Predecessor::tables))
+    return Stream.of(
+            Stream.of(tables),
+            predecessors.stream().map(Predecessor::tables),
+            earlierTables.stream().map(EarlierTables::tables))
+        .flatMap(some -> some)
         .flatMap(some -> some.values().stream())
         .distinct()
         .toList();

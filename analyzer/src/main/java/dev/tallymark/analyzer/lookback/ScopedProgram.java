@@ -120,7 +120,7 @@ public final class ScopedProgram {
         rule.span());
   }
 
-  private static List<Literal> renamed(List<Literal> body, Map<String, String> tables) {
+  static List<Literal> renamed(List<Literal> body, Map<String, String> tables) {
     return body.stream()
         .map(
             literal ->

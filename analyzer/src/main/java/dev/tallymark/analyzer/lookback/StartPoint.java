@@ -21,6 +21,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int HAS_PREDECESSORS = 4;
   private static final int HAS_SETTLING_TIMES = 8;
   private static final int HAS_TAKEOVER_TIMES = 16;
+  private static final int HAS_EARLIER_TABLES = 32;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -74,13 +75,15 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     boolean settle = scope.predecessors().stream().anyMatch(it -> it.settledBy() != Time.FOR_EVER);
     boolean goesOn =
         scope.predecessors().stream().anyMatch(it -> it.takenOverAt() != Time.FOR_EVER);
+    boolean compares = !scope.earlierTables().isEmpty();
     out.signed(start)
         .octet(
             (since.isPresent() ? HAS_SINCE : 0)
                 | (scoped ? HAS_SCOPE : 0)
                 | (takesOver ? HAS_PREDECESSORS : 0)
                 | (settle ? HAS_SETTLING_TIMES : 0)
-                | (goesOn ? HAS_TAKEOVER_TIMES : 0));
+                | (goesOn ? HAS_TAKEOVER_TIMES : 0)
+                | (compares ? HAS_EARLIER_TABLES : 0));
     since.ifPresent(out::signed);
     if (scoped) {
       scope.write(out);
@@ -93,6 +96,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     }
     if (goesOn) {
       scope.predecessors().forEach(one -> out.signed(one.takenOverAt()));
+    }
+    if (compares) {
+      out.list(scope.earlierTables(), EarlierTables::write);
     }
   }
 
@@ -112,6 +118,9 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     if ((parts & HAS_TAKEOVER_TIMES) != 0) {
       predecessors.replaceAll(one -> one.takenOverAt(in.signed()));
     }
-    return new StartPoint(start, since, scope.after(List.copyOf(predecessors)));
+    List<EarlierTables> earlier =
+        (parts & HAS_EARLIER_TABLES) == 0 ? List.of() : List.copyOf(in.list(EarlierTables::read));
+    return new StartPoint(
+        start, since, scope.after(List.copyOf(predecessors)).comparedWith(earlier));
   }
 }

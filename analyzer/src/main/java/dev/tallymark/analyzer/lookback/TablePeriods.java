@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -29,11 +30,14 @@ import java.util.stream.Stream;
  * that period's own copy would.
  */
 final class TablePeriods {
-  /** The old rules' candidates follow from the facts up to {@code lastCandidate}. */
-  record Period(Predecessor predecessor, long lastCandidate) {}
+  /**
+   * @param bound a further time of the period that rules compare with. For a hand-over, the old
+   *     rules' candidates follow from the facts up to it.
+   */
+  record Period(Map<String, String> tables, long end, long bound) {}
 
   private static final Variable END = new Variable("end of period", Type.TIME);
-  private static final Variable LAST_CANDIDATE = new Variable("last candidate", Type.TIME);
+  private static final Variable BOUND = new Variable("bound of period", Type.TIME);
 
   private final List<Period> periods;
   private final Map<String, Relation> relations;
@@ -53,10 +57,10 @@ final class TablePeriods {
     this.relations = relations;
     this.prefix = prefix;
     String name = prefix + "/periods";
-    eachPeriod = new Literal.Atom(name, List.of(END, LAST_CANDIDATE), Span.NOWHERE);
-    declare(name, List.of(columnOf(END), columnOf(LAST_CANDIDATE)));
+    eachPeriod = new Literal.Atom(name, List.of(END, BOUND), Span.NOWHERE);
+    declare(name, List.of(columnOf(END), columnOf(BOUND)));
     for (Period period : periods) {
-      List<Term> row = List.of(endOf(period), new Term.Numeric(period.lastCandidate, Type.TIME));
+      List<Term> row = List.of(endOf(period), new Term.Numeric(period.bound, Type.TIME));
       rules.add(new Rule(new Literal.Atom(name, row, Span.NOWHERE), List.of(), Span.NOWHERE));
     }
   }
@@ -102,13 +106,20 @@ final class TablePeriods {
       rules.add(widened.contains(rule.head().relation()) ? inEachPeriod(rule) : rule);
     }
     for (Rule rule : open) {
-      rules.add(inEachPeriod(withFactsUpTo(LAST_CANDIDATE, ScopedProgram.renamed(rule, unions))));
+      rules.add(inEachPeriod(withFactsUpTo(BOUND, ScopedProgram.renamed(rule, unions))));
     }
     early.forEach(rule -> rules.add(inEachPeriod(withFactsUpTo(END, rule))));
     return rules;
   }
 
-  private void unite(String table) {
+  /** A body over tables alone, in any one period. It binds that period's end and its bound. */
+  List<Literal> inPeriod(List<Literal> body, Variable end, Variable bound) {
+    return Substitution.of(Map.of(END, end, BOUND, bound))
+        .body(plus(inOnePeriod(ScopedProgram.renamed(body, unions)), eachPeriod));
+  }
+
+  /** From now on this table stands for that of each period. */
+  void unite(String table) {
     Relation model = requireNonNull(relations.get(table));
     if (!(model.kind() instanceof Relation.Static) || unions.containsKey(table)) {
       return;
@@ -133,10 +144,8 @@ final class TablePeriods {
     boolean isTaken =
         relations.get(relation) instanceof Relation named
             && named.kind() instanceof Relation.Derived;
-    return period
-        .predecessor
-        .tables()
-        .getOrDefault(relation, isTaken ? RunScope.foundingTable(relation) : relation);
+    return period.tables.getOrDefault(
+        relation, isTaken ? RunScope.foundingTable(relation) : relation);
   }
 
   private void widen(String relation) {
@@ -200,7 +209,7 @@ final class TablePeriods {
   }
 
   private static Term endOf(Period period) {
-    return new Term.Numeric(period.predecessor.until(), Type.TIME);
+    return new Term.Numeric(period.end, Type.TIME);
   }
 
   private static Column columnOf(Variable variable) {

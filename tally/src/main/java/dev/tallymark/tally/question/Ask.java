@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.Boundary;
+import dev.tallymark.analyzer.lookback.EarlierTables;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -32,6 +33,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.Predecessors;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,6 +82,9 @@ public final class Ask {
 
   /** What a cap would charge or refuse. One may be set while the question waits for later facts. */
   private final Guesses underACap;
+
+  /** The periods of its tables up to its start. None is known while that start is sought. */
+  private final List<EarlierTables> beforeStart = new ArrayList<>();
 
   private final StartPoint covered;
   private final List<Relation> outputs;
@@ -130,6 +135,10 @@ public final class Ask {
     statics.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
 
     StartPoint first = start.orElseGet(() -> firstKept(fleet.retention().expiredThrough()));
+    for (long from = Time.NEVER; from < first.start(); from = endAfter(from)) {
+      long until = Math.min(endAfter(from), first.start());
+      beforeStart.add(new EarlierTables(revisions.tablesAfter(from, statics), from, until));
+    }
     period = periodAfter(first.start());
     Caller.Accepted plan = plan(first);
     covered = plan.plan().covered();
@@ -271,9 +280,11 @@ public final class Ask {
 
   private Tenure periodAfter(long time) {
     return new Tenure(
-        1,
-        requireNonNullElse(changes.floor(time), Time.NEVER),
-        Math.min(through, requireNonNullElse(changes.higher(time), Time.FOR_EVER)));
+        1, requireNonNullElse(changes.floor(time), Time.NEVER), Math.min(through, endAfter(time)));
+  }
+
+  private long endAfter(long time) {
+    return requireNonNullElse(changes.higher(time), Time.FOR_EVER);
   }
 
   /**
@@ -346,7 +357,9 @@ public final class Ask {
             Math.max(itsPeriod.until(), -LookBack.LAST_CLOCK - 1),
             revisions.tablesAfter(from.start(), statics),
             List.of(),
-            predecessors);
+            predecessors,
+            new Predecessors(predecessors)
+                .toCompareWith(beforeStart, itsPeriod.from(), from.start(), revisions));
     StartPoint startPoint =
         new StartPoint(from.start(), from.since(), scope).ofVersionFrom(itsPeriod.from());
     return caller.accept(

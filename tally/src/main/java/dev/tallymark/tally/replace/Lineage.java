@@ -3,6 +3,7 @@ package dev.tallymark.tally.replace;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.lookback.Boundary;
+import dev.tallymark.analyzer.lookback.EarlierTables;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramVersion;
@@ -166,6 +167,21 @@ final class Lineage {
             firstPlace + i < 0
                 ? earlier.get(i).settledBy()
                 : settledBy(earlier.get(i), firstPlace + i));
+  }
+
+  /** The periods of this version's text, up to the program's start. */
+  List<EarlierTables> beforeStart(ProgramVersion version) {
+    long start = program.requestedStart().start();
+    return periods.stream()
+        .filter(one -> one.version().source().equals(version.source()))
+        .filter(one -> one.version().schemaRevision() == version.schemaRevision())
+        .map(
+            one ->
+                new EarlierTables(
+                    one.version().tables(),
+                    one.tenure().from(),
+                    Math.min(one.tenure().until(), start)))
+        .toList();
   }
 
   private long settledBy(Predecessor one, int place) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.EarlierTables;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.fleet.Revisions;
@@ -19,6 +20,9 @@ import java.util.function.LongPredicate;
 public record Predecessors(List<Predecessor> chosen) {
   /** Rows that the versions in between do not derive are taken over from the latest so many. */
   private static final int RECENT = 8;
+
+  /** Each row that is taken over is looked up in the tables of so many periods at most. */
+  private static final int COMPARED = 8;
 
   /**
    * @param inOrder all the versions before the run
@@ -55,6 +59,34 @@ public record Predecessors(List<Predecessor> chosen) {
   public static boolean isOutOfReach(Predecessor table, StartPoint asked, Revisions revisions) {
     return table.settledBy() == Time.FOR_EVER
         && (table.until() < asked.firstFact() || revisions.hasDroppedAny(table.tables().values()));
+  }
+
+  /**
+   * The tables under which a row that is taken over may have been final before the requested start.
+   * To leave one out loses nothing, but such a row may then come again.
+   *
+   * @param inOrder the periods of the run's own text, up to the requested start
+   * @param begins the time after which the run's own tables hold
+   */
+  public List<EarlierTables> toCompareWith(
+      List<EarlierTables> inOrder, long begins, long start, Revisions revisions) {
+    List<EarlierTables> near =
+        inOrder.stream()
+            .filter(period -> period.from() < period.until())
+            .filter(period -> chosen.stream().anyMatch(one -> mayShareARow(one, period, start)))
+            .filter(period -> !revisions.hasDroppedAny(period.tables().values()))
+            .toList();
+    List<EarlierTables> latest = near.subList(Math.max(0, near.size() - COMPARED), near.size());
+    return latest.stream().filter(period -> period.from() < begins).count() > 1
+        ? List.copyOf(latest)
+        : List.of();
+  }
+
+  /** A row that is open at the start arose no longer before it than the longest wait. */
+  private static boolean mayShareARow(Predecessor one, EarlierTables period, long start) {
+    return one.source().isEmpty()
+        && (one.settledBy() == Time.FOR_EVER
+            || period.until() > start - (one.settledBy() - one.until()));
   }
 
   private static boolean isCovered(Predecessor one, long last, List<Predecessor> later) {

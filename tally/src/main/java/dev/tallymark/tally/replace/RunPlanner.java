@@ -340,7 +340,12 @@ final class RunPlanner {
     Predecessors predecessors = lineage.before(period, from);
     var scope =
         new RunScope(
-            period.tenure().until(), version.tables(), outputOrder(program), predecessors.chosen());
+            period.tenure().until(),
+            version.tables(),
+            outputOrder(program),
+            predecessors.chosen(),
+            predecessors.toCompareWith(
+                lineage.beforeStart(version), period.tenure().from(), from, fleet.revisions()));
     StartPoint asked = program.requestedStart();
     StartPoint startPoint =
         new StartPoint(from, asked.since(), scope).ofVersionFrom(lineage.beginningOf(period));

@@ -1,0 +1,18 @@
+# Rows from before a start came again after two tables
+
+**Found by** a tester of the fix for [a start after a shorter table](w3-a-start-after-a-shorter-table-lost-alerts.md), which caused it, and again by the promise check.
+
+**How it showed.** A window went from 20 s to 5 s at 130 s, and to 3 s at 135 s. The table in between gave five alerts by 135 s. A program or question with a `start` of 138 s gave them again.
+
+**Cause.** `Handover` joined the first table's open rows with those that the last had made final. A running program drops such a row if it has given it already. One with a `start` does not have that answer.
+
+**Fix.** A run's start point lists the periods of its text up to the requested start (`EarlierTables`), and `FinalBeforeStart` guards the hand-overs from the tables that had ended by then.
+A binding is left out if another table has rows that fit the same facts, with no wider window, and make the row final in that table's own time, or in that of a later one which takes it over. The guards read only tables, so no need and no look-back changes.
+
+We did not negate a further copy of the rules for each table. That would cover every program, but its answers would wait for depots that neither table names, and would need older facts.
+
+**Tests.** `QuestionsAcrossTablesTest`, `StartAfterTableTest` and two mutants. `VersionModels` now refuses a row that a table in between gave, and no longer demands one that was final at the start. `VersionModelsTest` shows the first.
+
+**Cost.** Each candidate of such a hand-over is looked up in the tables of up to eight periods, and in each pair of them if its window comes from a table. Those tables are kept while the run lasts. A start point has a further part, which only one with predecessors can have. If the guards cannot be planned, the run goes without them.
+
+**What is left.** The row can still come again if tables alone cannot show that it was given: if a rule counts over a window from a table, reads a changed table inside a negation, or joins such a window's rows with other facts in another rule. It can also come from a table more than eight periods back, and where over eight tables [share one copy of the rules](many-tables-barred-a-reader-with-a-start.md). A `@KnownBug` test pins the join.
