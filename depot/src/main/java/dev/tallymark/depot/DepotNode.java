@@ -198,7 +198,9 @@ public final class DepotNode implements Depot {
           "its log has another revision %d of the schema than the catalog, so it sends nothing that was added from there on"
               .formatted(genesis.schemas().disputed().getAsInt()));
     }
-    return site == null ? Optional.empty() : site.member.clockWarning();
+    return log.setAside()
+        .warning()
+        .or(() -> site == null ? Optional.empty() : site.member.clockWarning());
   }
 
   @Override
