@@ -2,7 +2,7 @@
 
 **How it showed.** A site took records while no tally node could see it, lost both disks, and was restored from an earlier backup. Its source went on from the offsets in Kafka, and closed over records that the depot no longer had, although Kafka did. That breaks C1.
 
-**Found by** reading, and then shown on real processes.
+**Found by** reading, and by a tester of the connectors on real processes.
 
 **The cause.** The offsets lay only in Kafka, so they did not go back with the depot. A running source also repeated its close until some depot took it.
 
