@@ -120,14 +120,19 @@ final class KafkaSource {
 
   /** Goes on asking while the other thread waits for the depot. */
   private void watchKafka() {
+    long warnAt = System.nanoTime() + STALL_NANOS;
     try {
       while (true) {
         TimeUnit.NANOSECONDS.sleep(ROUND_NANOS);
         try {
           partitions.probe();
           grace.heard();
-        } catch (KafkaException _) {
+        } catch (KafkaException e) {
           grace.trouble();
+          if (terms.closes == Closes.CLOCK && System.nanoTime() - warnAt >= 0) {
+            warnAt = System.nanoTime() + REPORT_NANOS;
+            LOG.warn("closes wait for Kafka: {}", e.toString());
+          }
         }
       }
     } catch (InterruptedException _) {

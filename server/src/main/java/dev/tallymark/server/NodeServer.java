@@ -114,7 +114,13 @@ final class NodeServer {
       var supervisor =
           supervise(
               RocksSettings.TALLY.purgedEvery(() -> PurgeSchedule.periodFor(genesis.schema())),
-              host -> Roles.tally(host, genesis));
+              host ->
+                  Roles.tally(
+                      host,
+                      genesis,
+                      node ->
+                          addresses.get(node) instanceof Address other
+                              && other.host().equals(self.peer().host())));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
       var probe = new HealthProbe(loop, config, tls);

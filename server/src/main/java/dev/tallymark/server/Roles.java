@@ -11,6 +11,7 @@ import dev.tallymark.server.host.Machines;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The state machines of each role. */
 final class Roles {
@@ -38,8 +39,10 @@ final class Roles {
     }
   }
 
-  static Machines<Tally> tally(Host host, Genesis genesis) {
+  static Machines<Tally> tally(Host host, Genesis genesis, Predicate<String> sharesMachine) {
     Catalog catalog = Catalogs.member(host, genesis);
-    return new Machines<>(catalog, new TallyNode(host, genesis, catalog));
+    return new Machines<>(
+        catalog,
+        new TallyNode(host, genesis, catalog, Runtime.getRuntime().maxMemory(), sharesMachine));
   }
 }

@@ -69,6 +69,10 @@ final class ScriptedFleet {
   final World world;
   final FakeCatalog catalog;
   final BusyThreads busyThreads = new BusyThreads();
+
+  /** Each other tally node has a machine of its own. */
+  final List<String> onOneMachine = new ArrayList<>();
+
   private final boolean realCatalog;
   private final Map<String, Catalog> catalogs = new TreeMap<>();
   private final Genesis genesis;
@@ -345,7 +349,8 @@ final class ScriptedFleet {
         busyThreads.in(host),
         genesis.atRevision(0),
         catalogAt(host),
-        tallyHeapBytes.applyAsLong(host.name()));
+        tallyHeapBytes.applyAsLong(host.name()),
+        other -> onOneMachine.containsAll(List.of(host.name(), other)));
   }
 
   private void call(

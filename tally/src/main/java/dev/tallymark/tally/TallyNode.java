@@ -55,6 +55,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -108,7 +109,19 @@ public final class TallyNode implements Tally {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
   }
 
-  public TallyNode(Host machine, Genesis genesis, Catalog catalog, long heapBytes) {
+  public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
+    this(host, genesis, catalog, heapBytes, _ -> false);
+  }
+
+  /**
+   * @param sharesMachine whether another node is known to run on the same machine as this one
+   */
+  public TallyNode(
+      Host machine,
+      Genesis genesis,
+      Catalog catalog,
+      long heapBytes,
+      Predicate<String> sharesMachine) {
     // Tally nodes take each other's tuples and answers by a program's id alone.
     host = machine.hearingOnly(catalog::sharesHistoryWith);
     this.catalog = catalog;
@@ -185,7 +198,7 @@ public final class TallyNode implements Tally {
 
     lookout = new Lookout(host, catalog, sites, new Here());
     tellMissedShards();
-    new Understudy(host, catalog, answers);
+    new Understudy(host, catalog, answers, sharesMachine);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.tally.answers.Answers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +27,13 @@ final class Understudy {
   private final Host host;
   private final Catalog catalog;
   private final Answers answers;
+  private final Predicate<String> sharesMachine;
   private long lookedAt;
   private long watchingSince;
   private boolean offered;
 
-  Understudy(Host host, Catalog catalog, Answers answers) {
+  Understudy(Host host, Catalog catalog, Answers answers, Predicate<String> sharesMachine) {
+    this.sharesMachine = sharesMachine;
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
@@ -78,12 +81,18 @@ final class Understudy {
       for (String twin : shards.get(shard).stream().limit(2).toList()) {
         if (!offered
             && !shards.get(shard).contains(host.name())
-            && answers.silentMillis(shard, twin) > patience) {
+            && answers.silentMillis(shard, twin) > patience
+            && keepsTwinsApart(shards.get(shard), twin)) {
           offer(shard, twin);
         }
       }
     }
     host.clock().after(LOOK_MILLIS, this::look);
+  }
+
+  /** The silent twin gives its copy up, and then one machine must not have all that are left. */
+  private boolean keepsTwinsApart(List<String> twins, String lost) {
+    return sharesMachine.test(lost) || twins.stream().limit(2).noneMatch(sharesMachine);
   }
 
   private void offer(int shard, String lost) {

@@ -1,0 +1,14 @@
+# A stand-in put both twins of a shard on one machine
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** t0 and t2 ran on one host, and the shard on t0 and t1. t1 was down for 45 s, so t2 took its place, and t1 gave its copy up. When that one host later lost its disk, `missing` had lost its state, and could not be resumed since facts had expired.
+
+**Cause.** Only the commands knew of hosts. `Understudy` offered any node that did not run the shard.
+
+**Fix.** A node does not stand in if its configuration has the other twin on its own host, unless the silent twin is there too.
+
+**Test.** `StandInMachineTest`, with a mutant.
+
+**Cost.** If the only free node is on the other twin's host, the shard has one twin until the silent one returns or is moved.
+A node goes by the configuration that it started with. So when a node is moved or added to a host that has another tally node, restart that one.
