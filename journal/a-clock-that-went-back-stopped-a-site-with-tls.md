@@ -6,10 +6,11 @@
 
 **Cause.** Each node checked the dates of the others' certificates by its own clock, and a certificate is valid from only a year before it is issued.
 
-**Fix.** `PeerCheck` makes the JDK's check at the latest of three times: the clock's, the issue of the node's own certificate, and the start of the other's. A clock that has gone back then changes nothing, and admits no certificate that had ended when the node's own was issued.
+**Fix.** If the clock is before the issue of the node's own certificate, `PeerCheck` makes the JDK's check as of that issue, or of the other certificate's start if that is later. A clock that has gone back then changes nothing, and admits no certificate that had ended when the node's own was issued.
+A tester of this fix found that such a node still refused its own renewed certificate, and that the first form admitted certificates from the future at any node. Both are mended.
 
 **Test.** `WrongClockCertificatesTest`, whose first test fails if the check goes by the clock alone.
 
-**Cost.** None that we know of. The fleet's authority never signs a certificate for the future.
+**Cost.** A node whose clock has gone back admits a certificate of the fleet's authority that has yet to begin. A tally node with such a clock refuses `certify --revoke`, whose time it takes for the future.
 
 **What is left.** A clock that is ahead of the certificates' end still cuts its node off, which now logs an error that names both cures. The node cannot tell that from certificates that have really ended, and to accept those would switch the check off (`aClockThatIsFarAheadChangesNothing`).

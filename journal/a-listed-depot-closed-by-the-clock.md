@@ -7,8 +7,8 @@ A listed newcomer did the same with no fault, in a fleet that was founded with a
 
 **Cause.** The listing lived only in each host's file, and a new host gets the founder's `config/`. And a newcomer took itself for unlisted if its clock was the founding one, which a manual founding makes true of all.
 
-**Fix.** A listed owner puts a manual setting in its log, if that has none. So the setting holds for every later owner, and is in backups. A node now knows outright whether it is listed.
+**Fix.** A listed owner puts a manual setting in its log, if that has none. So the setting holds for every later owner, and is in backups. If the log's setting is the wall clock, a listed owner now ends that too, which a tester of this fix found missing. A node now knows outright whether it is listed.
 
-**Tests.** `ClockSettingTest`: `aListedDepotStaysManualOnHostsThatLackTheList` and `aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock`. Each has a mutant.
+**Tests.** `ClockSettingTest`: `aListedDepotStaysManualOnHostsThatLackTheList`, `aListingEndsAnEarlierSettingOfTheWallClock` and `aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock`. Each has a mutant.
 
 **Cost.** A depot that is taken off the list stays manual until `depot clock wall` is run, since that cannot be told from a host that lacks the list. Such a host also does not refuse that command. The entry is of a kind that older builds read.

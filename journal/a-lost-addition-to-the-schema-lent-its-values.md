@@ -11,11 +11,13 @@ The admin added `fee`. A program over `fee` gave the final answer 42 for that sc
 - Once the catalog has had doubts about its changes, `PUT /v1/schema` first asks the open sites (`LostAdditions`). If one has another addition under that number, the call gets 409, and the lost addition must be made again first. If the voters had lost their log, the first addition after that needs a reply from each open site.
 - Where the number is used again all the same, the depot knows it: from its log and the catalog (`KnownSchema.disputed`), or from the digests in a twin's order. It then sends no column or stream that was added from that revision on, and its health has a warning.
 
-**Tests.** `LostAdditionTest`. Each of the three guards has a mutant.
+A tester of this fix found two gaps, which are closed. A depot that had left was not asked; now it is, though nobody waits for it. And a depot took the catalog's account once that was the longer one, and so showed its weights as fees in the audit, and after an expiry and two lost disks in answers too. Now the account of its log outranks any other.
+
+**Tests.** `LostAdditionTest`. Each guard has a mutant.
 
 **Cost.** After the voters have lost their log, the schema cannot grow until each open site has replied to that tally node once. After any other doubt, an addition takes up to 1.5 s longer while a depot's node is silent.
 Orders and the replies to a roll call gain eight bytes for each addition, which older builds ignore.
 
-**What is left.** If all voters went back to old disks, which looks like an ordinary restart, and the depot is silent during the next addition, the number is used again. We did not make every addition after a restart wait for all depots.
+**What is left.** If all voters went back to old disks, which looks like an ordinary restart, and the depot is silent during the next addition, the number is used again. The same holds for a depot that has left and is off. We did not make every addition after a restart wait for all depots.
 That depot then refuses facts with the new column, and suspends each later program that reads the grown relation there. A program that reads the new column from an arrangement holds up its lane until it is deleted.
 No answer is wrong, but nothing cures the depot (`aDepotWithTheLostAdditionServesTheLaterOne`). A cure would have to rewrite its log.

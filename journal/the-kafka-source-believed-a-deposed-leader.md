@@ -10,4 +10,4 @@
 
 **Test.** `LeaderLogsTest`, which fails if only the leader is asked. On three real brokers the tester's two cases no longer close over any scan.
 
-**Cost.** The source asks each broker that has a replica, twice a second. While the deposed broker stays cut off and runs on, closes stand still, and the source may read nothing. So the tester's script, which demands closes meanwhile, ends with no result. A copy of it demands them once the link is back.
+**Cost.** The source asks each broker that has a replica, twice a second. While the deposed broker stays cut off and runs on, closes stand still, and the source may read nothing. So the tester's script, which demands closes meanwhile, ends with no result. A copy of it demands them once the link is back, and held in both cases.

@@ -62,10 +62,10 @@ public final class DepotNode implements Depot {
     this.host = host;
     this.genesis = genesis;
     this.catalog = catalog;
-    genesis.schemas().follow(catalog);
     genesis.knownStatics().follow(catalog);
     streams = new Streams(genesis.schemas());
     log = new Log(host.disk(), streams);
+    genesis.schemas().follow(catalog); // after the log, whose account of the schema comes first
     log.index().catchUp(); // now, since a long pause later would pass for a failure
     committed =
         new Committed(

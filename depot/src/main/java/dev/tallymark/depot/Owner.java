@@ -124,11 +124,15 @@ final class Owner {
   }
 
   /**
-   * A later owner may be on a host that lacks the list. The setting keeps revision 0, which the
+   * A later owner may be on a host that lacks the list. A first setting keeps revision 0, which the
    * catalog is not told of, so a listed depot has no more say in the fleet's clock than before.
    */
   private void recordListing() {
-    if (genesis.foundingAllowanceMillis().isPresent() && log.clockSetting(log.length()).isEmpty()) {
+    Entry.ClockSetting present = clockSetting(log, genesis);
+    if (present.allowanceMillis().isPresent()) {
+      lead.append(List.of(new Entry.ClockSetting(present.revision() + 1, OptionalLong.empty())));
+    } else if (genesis.foundingAllowanceMillis().isPresent()
+        && log.clockSetting(log.length()).isEmpty()) {
       lead.append(List.of(clockSetting(log, genesis)));
     }
   }

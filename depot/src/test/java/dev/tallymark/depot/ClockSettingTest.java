@@ -92,6 +92,18 @@ class ClockSettingTest {
         .isEqualTo(rig.listed("d001").joinedAt().getAsLong());
   }
 
+  @Test
+  void aListingEndsAnEarlierSettingOfTheWallClock() {
+    var rig = Rig.manual(0);
+    set(rig, rig.a, WALL);
+    rig.site.forEach(member -> rig.listedAsManual.add(member.name()));
+    restart(rig);
+    long closed = rig.history.closedThrough();
+    rig.world.run(10_000);
+
+    assertThat(rig.history.closedThrough()).isEqualTo(closed);
+  }
+
   private static void restart(Rig rig) {
     rig.site.forEach(Machine::crash);
     rig.site.forEach(Machine::start);

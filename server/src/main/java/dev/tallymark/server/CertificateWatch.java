@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,7 @@ final class CertificateWatch {
 
   private void takeUp(Tls tls) {
     try {
-      tls.check(name);
+      tls.check(name, Instant.now());
       renew
           .apply(tls)
           .onComplete(_ -> LOG.info("{} has taken up a new certificate", name), this::refuse);

@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.LostAdditions.Objections;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,48 @@ class LostAdditionTest {
     assertThat(objectionsTo(FEE, fleet)).isEqualTo(new Objections(site("d000"), List.of()));
     assertThat(objectionsTo(adding(", weight: number = 1"), fleet).holders()).isNotEmpty();
     assertThat(objectionsTo(WEIGHT, fleet)).isEqualTo(Objections.NONE);
+  }
+
+  @Test
+  void aDepotThatHasLeftIsAskedToo() {
+    var fleet = ScriptedFleet.withRealCatalog(2, 3);
+    fleet.close(Time.FOR_EVER, "d000");
+    fleet.world.run(30_000);
+    crash(fleet, "d001");
+    fleet.propose(new Change.ExtendSchema(WEIGHT));
+    crash(fleet, "d000");
+    TALLIES.forEach(node -> fleet.tally(node).crash());
+    TALLIES.forEach(fleet::wipeAndStart);
+    start(fleet, "d001");
+    fleet.world.run(30_000);
+    start(fleet, "d000");
+
+    assertThat(objectionsTo(FEE, fleet).holders()).isEqualTo(site("d000"));
+  }
+
+  @Test
+  void aDepotReadsItsLogByItsOwnAccountHoweverFarTheOtherGoesOn() {
+    ScriptedFleet fleet = withBothAdditions();
+    var known = new KnownSchema(ScriptedFleet.SCHEMA);
+    known.learn(FEE);
+    var longer = new Source("schema.dl", FOUNDING.formatted(", fee: number = 0, toll: number = 0"));
+    fleet.catalog.apply(
+        new Change.ExtendSchema(FEE.followedBy(longer, known.newest()).orElseThrow()));
+    start(fleet, "d000");
+    fleet.member("d000-b").crash();
+    fleet.member("d000-b").wipe();
+    fleet.member("d000-b").start();
+    fleet.world.run(30_000);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      for (String node : site("d000")) {
+        assertThat(fleet.member(node).node().schema().streams().getFirst().columnNames())
+            .as(node)
+            .endsWith("weight");
+      }
+      crash(fleet, "d000");
+      start(fleet, "d000");
+    }
   }
 
   @Test

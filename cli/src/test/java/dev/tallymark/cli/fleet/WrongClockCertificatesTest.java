@@ -31,6 +31,7 @@ class WrongClockCertificatesTest {
 
     for (Instant now : new Instant[] {Instant.EPOCH, inDays(-730), inDays(0)}) {
       assertThatCode(() -> check(own, own, now)).doesNotThrowAnyException();
+      assertThatCode(() -> own.check("d000-a", now)).as("a renewal").doesNotThrowAnyException();
       assertThatThrownBy(() -> check(own, stranger, now)).isInstanceOf(CertificateException.class);
     }
   }

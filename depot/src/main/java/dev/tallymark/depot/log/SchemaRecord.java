@@ -18,30 +18,22 @@ final class SchemaRecord {
   private int revision;
   private long position;
 
-  private int savedRevision;
-
   SchemaRecord(Disk disk, KnownSchema known) {
     this.known = known;
     if (disk.get(KEY) instanceof byte[] saved) {
-      SchemaChanges changes = SchemaChanges.read(new In(saved));
-      known.learn(changes);
-      savedRevision = changes.revision();
+      known.learnFromLog(SchemaChanges.read(new In(saved)));
     }
   }
 
   /** The batch writes the news, which is at this position of the log. */
   void add(SchemaChanges news, long at, Batch batch) {
-    known.learn(news);
+    known.learnFromLog(news);
     revision = news.revision();
     position = at;
-    // Where the catalog has another account, the log's first one must outlast each restart.
-    boolean isDisputed = known.disputed().isPresent();
-    if (revision > 0 && !(isDisputed && savedRevision >= known.disputed().getAsInt())) {
-      SchemaChanges kept = isDisputed ? news : known.changes();
+    if (revision > 0) {
       var out = new Out();
-      kept.write(out);
+      known.changes().write(out);
       batch.put(KEY, out.toBytes());
-      savedRevision = kept.revision();
     }
   }
 

@@ -25,6 +25,9 @@ public final class KnownSchema {
   /** The first revision of which this node has heard two accounts. */
   private volatile OptionalInt disputed;
 
+  /** So many revisions are in this node's log, whose rows have their meaning by them. */
+  private int logged;
+
   /** The catalog brings the same changes again with each of its versions. */
   private SchemaChanges lastHeard = SchemaChanges.NONE;
 
@@ -63,11 +66,13 @@ public final class KnownSchema {
    * The first revision that is disputed here, or that a node with these digests knows otherwise.
    */
   public OptionalInt disputedWith(List<Long> theirs) {
+    return IntStream.concat(disputed.stream(), differingFrom(theirs)).min();
+  }
+
+  private IntStream differingFrom(List<Long> theirs) {
     List<Long> own = known.digests;
-    IntStream differing =
-        IntStream.rangeClosed(1, Math.min(own.size(), theirs.size()))
-            .filter(revision -> !own.get(revision - 1).equals(theirs.get(revision - 1)));
-    return IntStream.concat(disputed.stream(), differing).min();
+    return IntStream.rangeClosed(1, Math.min(own.size(), theirs.size()))
+        .filter(revision -> !own.get(revision - 1).equals(theirs.get(revision - 1)));
   }
 
   /** The last revision before a disputed one. */
@@ -76,15 +81,32 @@ public final class KnownSchema {
     return revisions.get(Math.min(disputedRevision, revisions.size()) - 1);
   }
 
-  /** Takes them only if they reach further than what it knows. */
+  /** Takes them only if they reach further than what it knows, and agree with a depot's log. */
   public synchronized void learn(SchemaChanges changes) {
-    if (changes.equals(lastHeard) || changes.equals(known.changes)) {
+    if (!changes.equals(lastHeard)) {
+      lastHeard = changes;
+      hear(changes, false);
+    }
+  }
+
+  /** The same for the account of this node's own log, which outranks any other. */
+  public synchronized void learnFromLog(SchemaChanges changes) {
+    hear(changes, true);
+    logged = Math.max(logged, Math.min(changes.revision(), known.changes.revision()));
+  }
+
+  private void hear(SchemaChanges changes, boolean isOfTheLog) {
+    if (changes.equals(known.changes)) {
       return;
     }
     List<Long> digests = changes.digests();
-    lastHeard = changes;
+    OptionalInt differing = differingFrom(digests).min();
     disputed = disputedWith(digests);
-    if (changes.revision() > known.changes.revision()) {
+    if (differing.isPresent() && differing.getAsInt() <= logged) {
+      return;
+    }
+    boolean outranks = isOfTheLog && differing.isPresent();
+    if (outranks || changes.revision() > known.changes.revision()) {
       List<Schema> revisions = changes.revisions(founding());
       if (keepsProtection(revisions.getLast())) {
         known = new Known(changes, revisions, digests);

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The JDK's check of another node's certificate, at a time that a clock which has gone back cannot
- * spoil. It is surely no earlier than when this node's certificate, or the other's, was issued.
+ * spoil. A clock that is before the issue of this node's own certificate is not believed.
  */
 final class PeerCheck implements X509TrustManager {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCheck.class);
@@ -53,8 +53,10 @@ final class PeerCheck implements X509TrustManager {
 
   @SuppressWarnings("JavaUtilDate") // The library takes nothing else.
   private X509TrustManager checkFor(X509Certificate peer) throws CertificateException {
-    Instant now =
-        Collections.max(List.of(clock.instant(), ownIssuedAt, peer.getNotBefore().toInstant()));
+    Instant now = clock.instant();
+    if (now.isBefore(ownIssuedAt)) {
+      now = Collections.max(List.of(ownIssuedAt, peer.getNotBefore().toInstant()));
+    }
     try {
       // Only the fleet's own certificates get a line in the log.
       if (now.isAfter(peer.getNotAfter().toInstant())) {

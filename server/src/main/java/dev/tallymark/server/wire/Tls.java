@@ -69,10 +69,13 @@ public record Tls(String authority, String own) {
   /**
    * Throws unless this is a key with a valid certificate for it, of this name and this authority.
    */
-  public void check(String name) throws GeneralSecurityException {
+  public void check(String name, Instant now) throws GeneralSecurityException {
     X509Certificate certificate = certificateIn(own);
     certificate.verify(certificateIn(authority).getPublicKey());
-    certificate.checkValidity();
+    // One that has yet to begin shows only that this machine's clock has gone back.
+    if (now.isAfter(certificate.getNotAfter().toInstant())) {
+      throw new CertificateException("it ended at " + certificate.getNotAfter().toInstant());
+    }
     var signature = Signature.getInstance("SHA256withECDSA");
     signature.initSign(
         KeyFactory.getInstance("EC")

@@ -57,7 +57,9 @@ public final class LostAdditions {
       toldAtGaps = resumptions;
     }
     Map<String, List<Long>> heard = told;
-    List<Site> sites = Witnesses.openSites(fleet);
+    // A depot that has left still serves its facts.
+    List<Site> sites =
+        fleet.sites().values().stream().filter(site -> !site.isWrittenOff()).toList();
     List<String> nodes = sites.stream().flatMap(site -> site.nodes().stream()).toList();
     witnesses.poll(
         nodes.stream().filter(node -> !heard.containsKey(node)).toList(),
@@ -94,7 +96,8 @@ public final class LostAdditions {
     return new Objections(
         ahead.keySet().stream().sorted().toList(),
         sites.stream()
-            .filter(site -> wasLost && !Witnesses.includeAMember(heard.keySet(), site))
+            .filter(
+                site -> wasLost && site.isOpen() && !Witnesses.includeAMember(heard.keySet(), site))
             .map(Site::depot)
             .toList());
   }
