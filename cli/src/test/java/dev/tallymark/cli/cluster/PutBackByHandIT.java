@@ -5,6 +5,7 @@ import static dev.tallymark.cli.cluster.Shell.succeed;
 import static dev.tallymark.cli.cluster.Shell.tallymark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.server.host.MemoryWitness;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,6 +91,23 @@ class PutBackByHandIT {
       assertThat(owner.insist("GET", SCANS + "_late", "").is(200).text())
           .containsOnlyOnce("\"Closed\"")
           .doesNotContain("Before");
+
+      // One old disk comes back alone, as in "Facts that a node has set aside".
+      Node replica = cluster.node("d000-b");
+      replica.kill();
+      Files.move(replica.data(), temp.resolve("taken out"));
+      Files.move(temp.resolve("old " + replica.data().getFileName()), replica.data());
+      replica.start();
+      Shell.eventually(
+          "a warning",
+          () -> replica.listens() && replica.get("/v1/health").text().contains("--set-aside"));
+      Path later = temp.resolve("later");
+      succeed(tallymark("backup", "--dir", dir, "d000-b", "--to", later));
+      Shell.Outcome setAside =
+          tallymark(
+              "salvage", "--dir", dir, "scan", "--set-aside", "--from", later, "--as", "d000");
+      succeed(setAside);
+      assertThat(setAside.output()).contains("\"Closed\"", "\"Open\"").doesNotContain("Before");
     }
   }
 
@@ -98,6 +116,8 @@ class PutBackByHandIT {
     killSite(cluster);
     for (String node : SITE) {
       Path witness = cluster.dir().resolve("run").resolve(node + ".witness");
+      // The other machine's memory has no trace of this one.
+      succeed(Shell.run("rm", "-rf", new MemoryWitness(witness).directory()));
       for (Path kept : List.of(cluster.node(node).data(), witness)) {
         Files.move(kept, temp.resolve(leaving + " " + kept.getFileName()));
         if (Files.exists(temp.resolve(coming + " " + kept.getFileName()))) {
