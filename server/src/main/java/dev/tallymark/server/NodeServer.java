@@ -95,6 +95,11 @@ final class NodeServer {
     transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }
 
+  private boolean sharesMachine(String node) {
+    return config.nodes().stream()
+        .anyMatch(other -> other.name().equals(node) && other.host().equals(self.host()));
+  }
+
   /** Returns once it listens. It serves when its health says so. */
   void start() throws IOException {
     if (self.depot().isPresent()) {
@@ -109,13 +114,7 @@ final class NodeServer {
       var supervisor =
           supervise(
               RocksSettings.TALLY.purgedEvery(() -> PurgeSchedule.periodFor(genesis.schema())),
-              host ->
-                  Roles.tally(
-                      host,
-                      genesis,
-                      node ->
-                          addresses.get(node) instanceof Address other
-                              && other.host().equals(self.peer().host())));
+              host -> Roles.tally(host, genesis, this::sharesMachine));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
       var probe = new HealthProbe(loop, config, tls);
