@@ -15,5 +15,6 @@
 **What is left.** We compared the look-back with and without a hand-over for 122 random programs that read a table and have a bounded look-back. One still read further back than a window.
 Its output also followed from a rule with no fact as its candidate, which negates the facts of a fixed date. The bound on candidates does not reach such a rule, so the table gets 422 once that date has expired.
 To leave the rule out would give up the rows that only it derives under the new table, and we did not try that. `StartAfterTableTest` pins it as a known bug.
+No plan can do without those facts for every table. Let the new table add a depot, while the old one is waiting on a row with that depot's name. One expired scan then decides whether the row is owed or false, so to accept the table could lose it. Only a comparison of the tables' rows could accept some such tables, and that was not built.
 
 **Tried by a tester.** 134 random readers, many with no time in their rows, were asked across four tables. The builds before and after the fix gave the same rows for 126 and both refused the other 8, so the bound lost none. The first case now gets its table.

@@ -49,7 +49,9 @@ A resume over HTTP had three drafts for a run that was planned with more, and so
 
 - **A row that says nothing of its time,** as in `seen(parcel)`. The new rules derive it from a fact of last year, and the old ones from a fact of next year. No running program needed the first fact, so it never left its depot (B6) and may have expired (R1).
   Two histories that differ only in that fact then look alike, and one owes the row while the other forbids it. To refuse would forbid nearly every change of such a program, and to try where the facts happen to be stored would mean that no replaced rules ever stop, a runaway's included.
-  So the reply's `warnings` name each such output. A test in `VersionBoundariesTest` is marked as a known bug for it.
+  So the reply's `warnings` name each such output. A test in `VersionBoundariesTest` is marked as a known bug for it, and one in `QuestionsAcrossTablesTest` for a question across a table.
+  We tried to close the gap at a table by running the old rules on all later facts, and the new ones on all earlier facts. That finds the row. But no earlier table then ever leaves the plan, and every such reader reads all history, so seven tests of starts, tables and expiry failed.
+  To do so only for a question whose facts are all stored would make `ask` give rows that no deployed program gives (Q1), and its answers would change as facts expire. So it was not kept.
 - **A 422 while an old wait is still open and its facts have expired.** Whether the new rules derive that row depends on the facts that are gone. The refusal names the stretch, and ends with the wait.
 
 Where nothing bounds a wait, the old rules must run for ever. [No number of such versions loses a row.](w3-rows-were-given-up-after-eight-versions.md)

@@ -228,6 +228,27 @@ class QuestionsAcrossTablesTest {
         .containsAll(hours(115, 155).stream().map(String::valueOf).toList());
   }
 
+  /** Each table counts only the scans of its own hour, and neither was in force for its scan. */
+  @Test
+  @KnownBug("the row that both tables derive")
+  void aRowWithNoTimeThatTheOldTableDerivesFromALaterFactIsGiven() {
+    putPatience(5, 10);
+    for (long hour : List.of(5L, 20L)) {
+      fleet.play(new Fact("scan", "d000", hour * HOUR, List.of("1", "d000", hour * HOUR)));
+    }
+    fleet.closeAll(30 * HOUR, "d000", "d001", "d002");
+    fleet.world.run(5_000);
+
+    Ask ask =
+        start(
+            """
+            .decl o(parcel: symbol) .output o
+            o(p) :- scan{parcel: p, at: t}, patience(w), t = w.
+            """);
+
+    assertThat(parcelsOf(ask)).as("the row that both tables derive").containsExactly(1);
+  }
+
   private Ask start(String source) {
     return fleet.start(source, Optional.empty(), OptionalLong.empty());
   }
