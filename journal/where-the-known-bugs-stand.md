@@ -94,7 +94,7 @@ The worst were [an old disk that erased a restored site's facts](an-old-disk-era
 - `backup` once gave up connecting after 3 s, on an overloaded machine.
 - A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
 
-A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. [That of `VersionModels` is mended.](the-simulator-excused-rows-for-unread-tables.md)
+A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. [That of `VersionModels` is mended.](the-simulator-excused-rows-for-unread-tables.md) [So is that of `history.py`.](checks-from-outside-a-fourth-time.md#what-the-check-had-let-pass)
 
 ## What has not been checked
 

@@ -1,0 +1,62 @@
+# The checks from outside, a fourth time
+
+Someone who wrote none of the product's code made the promise check stricter about tables before a start, extended it, and ran it. Two fleets ran at a time, with a load of 40 to 150 on 32 cores. Every run is listed.
+[The earlier runs](checks-from-outside-a-third-time.md) have an entry of their own.
+
+## What they found
+
+No fact was lost, no answer was false or missing, and nothing left a depot that no program needed. Both findings were known bugs.
+
+| finding | state |
+| --- | --- |
+| After two tables within one window, programs and questions gave rows that were final before their `start` (A13). The check had accepted these | [fixed](rows-from-before-a-start-came-again-after-two-tables.md) for the rule that the check runs. A program traced each row of seeds 1006, 1008 and 1009 to that bug |
+| After a restart of all nodes, a twin was not `whole` for 90 s, while a program changed every 1.5 s (H1, H3, H5). It was whole at the next look, 12 s after the changes stopped | [fixed](steady-changes-kept-a-twin-from-being-whole.md). That this was its first cause follows from the timing and from reading |
+
+## What the check had let pass
+
+| it accepted | now |
+| --- | --- |
+| The loss of rows that a replacement with `handover=false`, at the program's very start, must hand to a later table | they are owed |
+| A row that a table in between had given, or taken over and given, before the start. It even demanded some | it is a finding, for a program and for a question |
+| A handed-over row under a version that had ended before the row's time | only the version of that time may give it |
+| A hand-over from a version that had ended before the row arose | it counts for nothing |
+
+The only demand that is dropped is that for the rows which are now forbidden. `test_starts.py` has nine tests of records that are written by hand, true and forged. Six fail with the check as it was. The self-test runs them first.
+Nobody else has read these changes yet.
+
+Two scenarios are new.
+
+- `starts` puts tables that shorten a wait twice, starts programs and questions between and after them, and replaces a program at its start, while tally nodes fail. The other scenarios met none of this by chance.
+- `columns` checks the rest of B6. Every value of one stream is unique. The traffic between sites, the logs and the tally nodes' disks may hold no column that is only tested or counted, no fact that no rule selects, none from before a program's start, and none that was sent well after its removal. The search must find what has to leave, and the programs must give their rows. It covers four programs, with `local_work=depots`.
+
+There are ten new forgeries of real records, and each was caught. So were five older ones, of hand-overs, starts and a false alert. Three of the fifteen found nothing to forge in the first record that they were given. The other older ones were not run again.
+
+## The runs
+
+| build | scenario and seed | result |
+| --- | --- | --- |
+| 2643a939 | `unusual` 981, `no-handover` 982, `versions` 983, `moves` 984, `columns` 1007 | no finding |
+| 2643a939 | for 60 s and not 100, to save time: `restores` 985, `roster` 986, `disks` 987, `connectors` 988, `clocks` 989, `secure` 990, `write-off` 991, `retention` 992, `unusual-expiry` 993, `races-wall` 994, `disks-expiry` 995, `roster-expiry` 996, `unusual-dates` 997, `wall` 998, `memory` 999, `dates` 1000, `history` 1001, `limits` 1002, `races` 1003, `races-disks` 1004, `upgrade` from 08e68a77 1005 | no finding |
+| 2643a939 | `starts` 1006, 1008 | **failed:** 11 and 40 rows from before a start |
+| 894917e2 | `starts` 1009, for 80 s | **failed:** 46 such rows |
+| 7dbc951e, with the fix | `starts` 1008 | no finding |
+| 2643a939 | `versions`, `wall` and `memory` 981, with the check as first written for 08e68a77 | no finding |
+| 2643a939 | `retention` 981, with that first check | **failed:** the twin that was not `whole` |
+| 894917e2, with the fix | `retention` 981, with that first check | **failed:** 34 rows that were handed over. The fleet always healed |
+
+Every promise was exercised in some run. `large`, `pair` and `calm` were not run.
+The load made the runs thin: `versions` had 8 replacements and 2 tables, and `no-handover` had 7 and 1.
+
+## The rows that the first check reports
+
+That check knows no [hand-overs](w3-a-shorter-window-lost-alerts.md). Its four runs at 2643a939 reported no row, and had only 52 replacements.
+A program has now gone through the 34 rows of its run at 894917e2, and all 161 of its earlier runs, `retention` 976 and `wall` 977, with that check's own model. **Each was handed over by a replaced version.**
+Its own version derives it before beginning, an earlier one makes it final within the later one's time, and no earlier one had it in its own time. It came under one version, with the needs of both, and after those closes.
+The program told two forged rows from these.
+
+## Faults of the checks
+
+| the check | now |
+| --- | --- |
+| The new rule called 7 more rows of `starts` 1008 final before the start, by a table that had ended before their scans | [such a table counts for nothing](#what-the-check-had-let-pass). The ten runs that had begun by then, and `moves` 980, were judged again, with no other change |
+| In `starts` 1006 the fleet was so slow that tables came too late and got 409 | the scanners wait while an episode makes its changes |
