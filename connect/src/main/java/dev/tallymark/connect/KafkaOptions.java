@@ -69,8 +69,6 @@ final class KafkaOptions {
     Properties settings = settings();
     settings.putIfAbsent("max.poll.records", "5000");
     settings.putIfAbsent("default.api.timeout.ms", "5000");
-    // A leader that was deposed and does not know sends no error that would have it look again.
-    settings.putIfAbsent("metadata.max.age.ms", "10000");
     settings.put("group.id", group);
     settings.put("enable.auto.commit", "false");
     // Else records that were deleted unread would be skipped without a word.
