@@ -3,6 +3,7 @@ package dev.tallymark.connect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
@@ -14,11 +15,13 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.LogContext;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -66,7 +69,17 @@ final class KafkaOptions {
   }
 
   KafkaConsumer<byte[], byte[]> consumer(String group) throws IOException {
+    return consumer(group, List.of());
+  }
+
+  /** If some brokers are given, it starts from those. */
+  KafkaConsumer<byte[], byte[]> consumer(String group, List<Node> first) throws IOException {
     Properties settings = settings();
+    if (!first.isEmpty()) {
+      settings.put(
+          "bootstrap.servers",
+          first.stream().map(one -> Utils.formatAddress(one.host(), one.port())).toList());
+    }
     settings.putIfAbsent("max.poll.records", "5000");
     settings.putIfAbsent("default.api.timeout.ms", "5000");
     settings.put("group.id", group);

@@ -167,6 +167,8 @@ final class KafkaSource {
     }
     roundAt = System.nanoTime();
     Instant at = Instant.now();
+    // It may forget its places, and then fail before it has taken them up again.
+    assigned = false;
     Map<TopicPartition, Long> ends = partitions.survey();
     assigned = true;
     if (System.nanoTime() - roundAt > SLOW_NANOS) {

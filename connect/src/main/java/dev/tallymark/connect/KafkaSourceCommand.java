@@ -129,7 +129,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     var partitions =
         new Partitions(
             admin,
-            kafka.consumer(reader),
+            reader,
             new TopicIds(kafka, admin, reader),
             witness,
             watch,

@@ -1,94 +1,201 @@
 package dev.tallymark.connect;
 
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.KafkaClient;
-import org.apache.kafka.clients.NetworkClientUtils;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InconsistentTopicIdException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
 
 /**
- * Where the leaders' own logs end. That is past the records that a follower has yet to copy, which
- * no consumer is told of. Kafka tells a "debugging replica", which needs only the right to describe
- * the topic. Its admin client cannot ask in that way, so this sends the request itself.
- *
- * <p>Only one thread may use it.
+ * Where the logs of the partitions' true leaders end. A leader that has lost Kafka's controller
+ * does not know that it has been replaced, and goes on replying. Its successor is another replica,
+ * so all of those are asked who leads, and the latest epoch counts.
  */
 final class LeaderLogs {
-  private static final int PATIENCE_MILLIS = 5_000;
-
-  private final KafkaClient network;
-  private final Map<Integer, Node> connected = new HashMap<>();
-
-  LeaderLogs(KafkaClient network) {
-    this.network = network;
+  interface Brokers {
+    /** It throws {@link NetworkException} if there is no reply. */
+    AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request);
   }
 
-  /** Leaves out the partitions with one replica, whose records can be read at once. */
-  Map<TopicPartition, Long> ends(Collection<TopicDescription> topics) {
-    var byLeader = new HashMap<Node, Map<TopicPartition, ListOffsetsPartition>>();
-    for (TopicDescription topic : topics) {
-      for (TopicPartitionInfo one : topic.partitions()) {
-        if (one.replicas().size() > 1) {
-          var partition = new TopicPartition(topic.name(), one.partition());
-          if (one.leader() == null || one.leader().isEmpty()) {
-            throw new LeaderNotAvailableException(partition + " has no leader");
+  /**
+   * @param readable what every replica in sync has
+   * @param written what the leader has. Kafka tells that to a "debugging replica", which needs only
+   *     the right to describe the topic.
+   */
+  record End(Node leader, Optional<Integer> epoch, long readable, long written) {}
+
+  /** For so long the brokers may disagree, as they do at any change of leader. */
+  private static final long SETTLE_NANOS = Duration.ofMillis(1_500).toNanos();
+
+  private static final long PAUSE_MILLIS = 100;
+
+  /** A partition as one broker knows it, with the brokers that that one takes to be alive. */
+  private record View(PartitionMetadata state, Map<Integer, Node> alive) {
+    View orLater(View other) {
+      int later = other.state.leaderEpoch.orElse(-1) - state.leaderEpoch.orElse(-1);
+      // The set in sync may shrink within an epoch, and a broker whose news is old does not see
+      // that.
+      return later > 0 || (later == 0 && other.inSync().size() < inSync().size()) ? other : this;
+    }
+
+    List<Integer> inSync() {
+      return state.inSyncReplicaIds;
+    }
+
+    Node leader() {
+      return state
+          .leaderId
+          .flatMap(id -> Optional.ofNullable(alive.get(id)))
+          .orElseThrow(
+              () -> new LeaderNotAvailableException(state.topicPartition + " has no leader"));
+    }
+  }
+
+  private final Brokers brokers;
+
+  LeaderLogs(Brokers brokers) {
+    this.brokers = brokers;
+  }
+
+  /** It has the partitions that any replica knows, which may be more than are described. */
+  Map<TopicPartition, End> ends(Collection<TopicDescription> topics) throws InterruptedException {
+    long began = System.nanoTime();
+    while (true) {
+      try {
+        return ends(latestViews(topics));
+      } catch (RetriableException e) {
+        if (System.nanoTime() - began > SETTLE_NANOS) {
+          throw e;
+        }
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private Map<TopicPartition, View> latestViews(Collection<TopicDescription> topics) {
+    Map<String, Uuid> ids =
+        topics.stream()
+            .collect(Collectors.toMap(TopicDescription::name, TopicDescription::topicId));
+    var toAsk = new ArrayDeque<Node>();
+    topics.forEach(topic -> topic.partitions().forEach(one -> toAsk.addAll(one.replicas())));
+    var asked = new HashSet<Integer>();
+    var replied = new HashSet<Integer>();
+    var views = new HashMap<TopicPartition, View>();
+    while (toAsk.poll() instanceof Node broker) {
+      if (!broker.isEmpty() && asked.add(broker.id())) {
+        try {
+          for (View view : viewsAt(broker, ids)) {
+            if (view.equals(views.merge(view.state.topicPartition, view, View::orLater))) {
+              view.state.replicaIds.stream()
+                  .filter(view.alive::containsKey)
+                  .map(view.alive::get)
+                  .forEach(toAsk::add);
+            }
           }
-          byLeader
-              .computeIfAbsent(one.leader(), _ -> new HashMap<>())
-              .put(
-                  partition,
-                  new ListOffsetsPartition()
-                      .setPartitionIndex(one.partition())
-                      .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+          replied.add(broker.id());
+        } catch (NetworkException _) {
+          // That matters only if it is in sync.
         }
       }
     }
-    var ends = new HashMap<TopicPartition, Long>();
-    byLeader.forEach(
-        (leader, asked) -> {
-          for (var topic : ask(leader, asked).topics()) {
-            for (var end : topic.partitions()) {
-              Errors.forCode(end.errorCode()).maybeThrow();
-              ends.put(new TopicPartition(topic.name(), end.partitionIndex()), end.offset());
-            }
-          }
-        });
+    if (replied.isEmpty()
+        || !views.values().stream().allMatch(it -> replied.containsAll(it.inSync()))) {
+      throw new NetworkException("a replica that may be the leader did not reply");
+    }
+    return views;
+  }
+
+  private List<View> viewsAt(Node broker, Map<String, Uuid> ids) {
+    var request = MetadataRequest.Builder.forTopicNames(List.copyOf(ids.keySet()), false);
+    var reply = (MetadataResponse) brokers.ask(broker, request);
+    for (var topic : reply.topicMetadata()) {
+      topic.error().maybeThrow();
+      if (!topic.topicId().equals(ids.get(topic.topic()))) {
+        throw new InconsistentTopicIdException("the brokers differ on " + topic.topic());
+      }
+    }
+    return reply.topicMetadata().stream()
+        .flatMap(topic -> topic.partitionMetadata().stream())
+        .map(state -> new View(state, reply.brokersById()))
+        .toList();
+  }
+
+  private Map<TopicPartition, End> ends(Map<TopicPartition, View> views) {
+    var ends = new HashMap<TopicPartition, End>();
+    views.values().stream()
+        .collect(Collectors.groupingBy(View::leader))
+        .forEach(
+            (leader, led) -> {
+              var asConsumer =
+                  ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED);
+              var asReplica =
+                  ListOffsetsRequest.Builder.forReplica(
+                      ApiKeys.LIST_OFFSETS.latestVersion(false),
+                      ListOffsetsRequest.DEBUGGING_REPLICA_ID);
+              List<View> copied =
+                  led.stream().filter(it -> it.state.replicaIds.size() > 1).toList();
+              Map<TopicPartition, Long> written = offsets(leader, asReplica, copied);
+              offsets(leader, asConsumer, led)
+                  .forEach(
+                      (partition, readable) ->
+                          ends.put(
+                              partition,
+                              new End(
+                                  leader,
+                                  requireNonNull(views.get(partition)).state.leaderEpoch,
+                                  readable,
+                                  Math.max(readable, written.getOrDefault(partition, 0L)))));
+            });
     return ends;
   }
 
-  private ListOffsetsResponse ask(Node leader, Map<TopicPartition, ListOffsetsPartition> asked) {
-    // Connections are kept by the broker's id, and a broker may have moved.
-    if (connected.put(leader.id(), leader) instanceof Node before && !before.equals(leader)) {
-      network.close(leader.idString());
+  private Map<TopicPartition, Long> offsets(
+      Node leader, ListOffsetsRequest.Builder request, List<View> views) {
+    if (views.isEmpty()) {
+      return Map.of();
     }
-    var request =
-        ListOffsetsRequest.Builder.forReplica(
-                ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-            .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(asked));
-    try {
-      if (!NetworkClientUtils.awaitReady(network, leader, Time.SYSTEM, PATIENCE_MILLIS)) {
-        throw new IOException("it takes no connection");
+    var asked = new HashMap<TopicPartition, ListOffsetsPartition>();
+    for (View view : views) {
+      asked.put(
+          view.state.topicPartition,
+          new ListOffsetsPartition()
+              .setPartitionIndex(view.state.partition())
+              .setCurrentLeaderEpoch(view.state.leaderEpoch.orElse(-1))
+              .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+    }
+    request.setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(asked));
+    var offsets = new HashMap<TopicPartition, Long>();
+    for (var topic : ((ListOffsetsResponse) brokers.ask(leader, request)).topics()) {
+      for (var end : topic.partitions()) {
+        Errors.forCode(end.errorCode()).maybeThrow();
+        offsets.put(new TopicPartition(topic.name(), end.partitionIndex()), end.offset());
       }
-      var call =
-          network.newClientRequest(leader.idString(), request, Time.SYSTEM.milliseconds(), true);
-      return (ListOffsetsResponse)
-          NetworkClientUtils.sendAndReceive(network, call, Time.SYSTEM).responseBody();
-    } catch (IOException e) {
-      network.close(leader.idString());
-      throw new NetworkException("broker " + leader.id() + " did not say where its logs end", e);
     }
+    return offsets;
   }
 }

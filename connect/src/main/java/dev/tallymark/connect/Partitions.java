@@ -14,8 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -23,11 +23,13 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +46,15 @@ final class Partitions {
    */
   private static final long RECOMMIT_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** A consumer that is told of a new leader moves there sooner. */
+  private static final int MAX_SURVEYS_ASTRAY = 3;
+
   /** Is committed in place of a mark, so that a restart alone does not accept the loss. */
   private static final String MADE_AGAIN = "made again";
 
   private final Admin admin;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaOptions kafka;
+  private final String group;
   private final TopicIds earlier;
   private final DepotWitness witness;
   private final DepotOffsets atDepot;
@@ -58,7 +64,7 @@ final class Partitions {
 
   // These two belong to the thread that probes.
   private final LeaderLogs probedLogs;
-  private Map<TopicPartition, Long> writtenAtLastProbe = Map.of();
+  private Map<TopicPartition, LeaderLogs.End> atLastProbe = Map.of();
 
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Map<TopicPartition, Long> marks = new HashMap<>();
@@ -73,13 +79,15 @@ final class Partitions {
   private final Map<TopicPartition, Optional<Integer>> readEpochs = new HashMap<>();
 
   private final Map<TopicPartition, Optional<Integer>> leaderEpochs = new HashMap<>();
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private int surveysAstray;
   private volatile Set<TopicPartition> known = Set.of();
   private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long committedAt = System.nanoTime();
 
   Partitions(
       Admin admin,
-      KafkaConsumer<byte[], byte[]> consumer,
+      String group,
       TopicIds earlier,
       DepotWitness witness,
       DepotWatch watch,
@@ -87,13 +95,15 @@ final class Partitions {
       KafkaOptions kafka,
       List<String> topics)
       throws IOException {
-    surveyedLogs = new LeaderLogs(kafka.network());
-    probedLogs = new LeaderLogs(kafka.network());
+    surveyedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
+    probedLogs = new LeaderLogs(new BrokerCalls(kafka.network()));
     this.witness = witness;
     atDepot = new DepotOffsets(witness, watch, ids);
     this.earlier = earlier;
     this.admin = admin;
-    this.consumer = consumer;
+    this.kafka = kafka;
+    this.group = group;
+    consumer = kafka.consumer(group);
     this.topics = topics;
     this.settings = settings;
   }
@@ -103,35 +113,54 @@ final class Partitions {
    * that a follower has yet to copy, which the consumer's own idea of the end is not.
    */
   Map<TopicPartition, Long> survey() throws IOException, InterruptedException {
-    var asked = new HashMap<TopicPartition, OffsetSpec>();
     witness.renew();
-    Collection<TopicDescription> described = requireSameTopics();
-    for (TopicDescription topic : described) {
-      topic
-          .partitions()
-          .forEach(
-              one ->
-                  asked.put(
-                      new TopicPartition(topic.name(), one.partition()), OffsetSpec.latest()));
+    Map<TopicPartition, LeaderLogs.End> found = surveyedLogs.ends(requireSameTopics());
+    // Brokers whose news is old may leave out a partition that is known already.
+    if (!found.keySet().containsAll(known)) {
+      throw new UnknownTopicOrPartitionException("no broker that was asked knows all partitions");
     }
     settings.refresh();
-    adopt(asked.keySet());
-    // A broker whose news is old may leave out a partition that is known already.
-    marks.keySet().forEach(one -> asked.put(one, OffsetSpec.latest()));
+    leaveDeposedLeaders(found);
+    adopt(found.keySet());
     var ends = new HashMap<TopicPartition, Long>();
-    await(admin.listOffsets(asked).all())
-        .forEach(
-            (partition, end) -> {
-              ends.put(partition, end.offset());
-              if (!end.leaderEpoch().equals(leaderEpochs.get(partition))) {
-                // The consumer may not have heard of the new leader. This has it check its position
-                // before it tells it again.
-                consumer.seek(partition, place(partition, ""));
-                leaderEpochs.put(partition, end.leaderEpoch());
-              }
-            });
-    surveyedLogs.ends(described).forEach((partition, end) -> ends.merge(partition, end, Math::max));
+    found.forEach(
+        (partition, end) -> {
+          ends.put(partition, end.written());
+          if (!end.epoch().equals(leaderEpochs.get(partition))) {
+            // The consumer may not have heard of the new leader. This has it check its position
+            // before it tells it again.
+            consumer.seek(partition, place(partition, ""));
+            leaderEpochs.put(partition, end.epoch());
+          }
+        });
     return ends;
+  }
+
+  /**
+   * A consumer stays with a leader that does not know that it has been replaced, and may ask no
+   * other broker for news. So a new one is made, which asks the true leaders first.
+   */
+  private void leaveDeposedLeaders(Map<TopicPartition, LeaderLogs.End> found) throws IOException {
+    var followed = new HashSet<TopicPartition>();
+    for (String topic : topics) {
+      for (PartitionInfo one : consumer.partitionsFor(topic)) {
+        var partition = new TopicPartition(topic, one.partition());
+        if (found.get(partition) instanceof LeaderLogs.End end
+            && end.leader().equals(one.leader())) {
+          followed.add(partition);
+        }
+      }
+    }
+    surveysAstray = followed.containsAll(found.keySet()) ? 0 : surveysAstray + 1;
+    if (surveysAstray > MAX_SURVEYS_ASTRAY) {
+      LOG.warn("a broker whose news is old has misled the consumer, so it starts again");
+      surveysAstray = 0;
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+      consumer =
+          kafka.consumer(
+              group, found.values().stream().map(LeaderLogs.End::leader).distinct().toList());
+      forgetPlaces();
+    }
   }
 
   /** Stops if a topic is no longer the one that has been read. Returns them as they are now. */
@@ -192,17 +221,15 @@ final class Partitions {
    * all that it had at the last call. From a thread of its own, about once a second.
    */
   void probe() throws InterruptedException {
-    var asked = new HashMap<TopicPartition, OffsetSpec>();
-    known.forEach(partition -> asked.put(partition, OffsetSpec.latest()));
-    if (asked.isEmpty()) {
+    if (known.isEmpty()) {
       throw new KafkaException("no partition is known yet");
     }
-    var readable = await(admin.listOffsets(asked).all());
-    Map<TopicPartition, Long> written = writtenAtLastProbe;
-    writtenAtLastProbe = probedLogs.ends(settings.requireWritable());
-    readable.forEach(
+    Map<TopicPartition, LeaderLogs.End> before = atLastProbe;
+    atLastProbe = probedLogs.ends(settings.requireWritable());
+    atLastProbe.forEach(
         (partition, end) -> {
-          if (end.offset() < written.getOrDefault(partition, 0L)) {
+          if (before.get(partition) instanceof LeaderLogs.End earlier
+              && end.readable() < earlier.written()) {
             throw new NotEnoughReplicasException("a replica of " + partition + " is behind");
           }
         });
@@ -288,11 +315,15 @@ final class Partitions {
    */
   void beginAgain() {
     if (witness.keepsNotes()) {
-      marks.clear();
-      needed.clear();
-      readAgainUntil.clear();
-      committed = Map.of();
+      forgetPlaces();
     }
+  }
+
+  private void forgetPlaces() {
+    marks.clear();
+    needed.clear();
+    readAgainUntil.clear();
+    committed = Map.of();
   }
 
   /** Whether an earlier build had read past this record, for this depot or for another. */

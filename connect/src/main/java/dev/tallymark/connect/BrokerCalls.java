@@ -1,0 +1,46 @@
+package dev.tallymark.connect;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+
+/**
+ * Sends requests to the very broker that is named, which Kafka's admin client cannot. Only one
+ * thread may use it.
+ */
+final class BrokerCalls implements LeaderLogs.Brokers {
+  private static final int PATIENCE_MILLIS = 5_000;
+
+  private final KafkaClient network;
+  private final Map<Integer, Node> connected = new HashMap<>();
+
+  BrokerCalls(KafkaClient network) {
+    this.network = network;
+  }
+
+  @Override
+  public AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) {
+    // Connections are kept by the broker's id, and a broker may have moved.
+    if (connected.put(broker.id(), broker) instanceof Node before && !before.equals(broker)) {
+      network.close(broker.idString());
+    }
+    try {
+      if (!NetworkClientUtils.awaitReady(network, broker, Time.SYSTEM, PATIENCE_MILLIS)) {
+        throw new IOException("it takes no connection");
+      }
+      var call =
+          network.newClientRequest(broker.idString(), request, Time.SYSTEM.milliseconds(), true);
+      return NetworkClientUtils.sendAndReceive(network, call, Time.SYSTEM).responseBody();
+    } catch (IOException e) {
+      network.close(broker.idString());
+      throw new NetworkException("broker " + broker.id() + " did not reply: " + e.getMessage(), e);
+    }
+  }
+}
