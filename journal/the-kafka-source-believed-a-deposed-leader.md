@@ -6,8 +6,11 @@
 
 **Cause.** Such a broker does not step down. The source asked it alone where the partition ended, and had read that far.
 
-**Fix.** `LeaderLogs` asks every replica in sync, and the furthest end counts. A successor is always one of those, unless the topic allows unclean elections. The consumer also looks for new leaders every 10 s, and the source warns when Kafka holds its closes up.
+**Fix.** `LeaderLogs` asks every replica who leads, and takes the ends from the leader with the latest epoch. There are no ends while a replica in sync is silent, since it may be the successor. That also finds a partition that the deposed broker has not heard of.
+A consumer stays with such a broker, so after four rounds the source makes a new one, from the true leaders and the last commit. It also warns when Kafka holds its closes up.
 
-**Test.** `LeaderLogsTest`, which fails if only the leader is asked. On three real brokers the tester's two cases no longer close over any scan.
+A first fix only took the furthest end of all replicas. No scan was closed over, but closes stood still until the broker's link was back, so we replaced it.
 
-**Cost.** The source asks each broker that has a replica, twice a second. While the deposed broker stays cut off and runs on, closes stand still, and the source may read nothing. So the tester's script, which demands closes meanwhile, ends with no result. A copy of it demands them once the link is back, and held in both cases.
+**Test.** `LeaderLogsTest`. On three real brokers the tester's script holds, with closes 5 to 6 s behind throughout the cut.
+
+**Cost.** The source calls each broker that has a replica, twice a second.
