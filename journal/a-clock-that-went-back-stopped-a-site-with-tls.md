@@ -13,3 +13,5 @@
 **Cost.** None that we know of. The fleet's authority never signs a certificate for the future.
 
 **What is left.** A clock that is ahead of the certificates' end still cuts its node off, which now logs an error that names both cures. The node cannot tell that from certificates that have really ended, and to accept those would switch the check off (`aClockThatIsFarAheadChangesNothing`).
+
+**Tried by a tester.** Nodes served with clocks 2, 3 and 20 years back, and renewals and revocations worked under right clocks. Look-alike authorities, a certificate signed by a node, an ended one and one for servers only were refused, also 20 years back. But a node whose clock was back refused its own renewed certificate, so a revocation shut it out until it was restarted.

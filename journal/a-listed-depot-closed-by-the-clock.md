@@ -12,3 +12,5 @@ A listed newcomer did the same with no fault, in a fleet that was founded with a
 **Tests.** `ClockSettingTest`: `aListedDepotStaysManualOnHostsThatLackTheList` and `aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock`. Each has a mutant.
 
 **Cost.** A depot that is taken off the list stays manual until `depot clock wall` is run, since that cannot be told from a host that lacks the list. Such a host also does not refuse that command. The entry is of a kind that older builds read.
+
+**Tried by a tester.** A moved node, a new spare and a listed newcomer stayed manual, and so did a delisted depot through an upgrade, a lost disk and a restore, until it was set to `wall`. But a depot that was listed after its clock had once been set to `wall` went on closing by the clock, with a false alert, since the setting in its log outranked the list.

@@ -19,3 +19,5 @@ Orders and the replies to a roll call gain eight bytes for each addition, which 
 **What is left.** If all voters went back to old disks, which looks like an ordinary restart, and the depot is silent during the next addition, the number is used again. We did not make every addition after a restart wait for all depots.
 That depot then refuses facts with the new column, and suspends each later program that reads the grown relation there. A program that reads the new column from an arrangement holds up its lane until it is deleted.
 No answer is wrong, but nothing cures the depot (`aDepotWithTheLostAdditionServesTheLaterOne`). A cure would have to rewrite its log.
+
+**Tried by a tester.** The first case now gets 503 or 409, two lost additions could be made again in turn, and 28 additions through a rolling upgrade, lost disks, a restore and a rebuilt catalog raised no false dispute. In the case that is left, one more addition made the depot take the catalog's schema: its own facts then showed the weight as a fee, and after an expiry and the loss of each member's disk in turn, so did a final answer. A retired depot was not asked even while it was up, so programs over the next new column were suspended.

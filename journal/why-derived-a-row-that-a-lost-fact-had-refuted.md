@@ -11,3 +11,5 @@
 **Test.** `WhyAfterWriteOffTest`, with a mutant.
 
 **Cost.** After a write-off, `why` reads all of the program's answers for such a row. It refuses one whose answer has expired, or that was final before the program's start.
+
+**Tried by a tester.** After a write-off, 23 questions went to a negation, a helper relation, a count, a tick, a monotone rule, a replaced program and one that was added later. `why` said `derived` of exactly the rows that were answers, and gave 422 for those that a lost fact had refuted.
