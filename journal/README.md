@@ -193,6 +193,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
 - [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
 - [Many tables barred a reader with a start](many-tables-barred-a-reader-with-a-start.md)
+- [Rows from before a start came again after two tables](rows-from-before-a-start-came-again-after-two-tables.md)
 - [A fixed window was refused just after a table](a-fixed-window-was-refused-just-after-a-table.md)
 - [A founding table that was an output handed nothing over](a-founding-table-that-was-an-output-handed-nothing-over.md)
 - [The simulator excused rows for tables that a program does not read](the-simulator-excused-rows-for-unread-tables.md)
@@ -205,6 +206,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
 - [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
 - [The Kafka source passed what a restored depot lacked](the-kafka-source-passed-what-a-restored-depot-lacked.md)
+- [A try that had been given up undid a later change](an-abandoned-try-undid-a-later-change.md)
+- [The clock took a depot from its Kafka source](the-clock-took-a-depot-from-its-kafka-source.md)
 - [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
 - [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
 - [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)
@@ -259,6 +262,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
 - [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
 - [W13: answers were delivered before they were synced](w13-answers-were-delivered-before-their-sync.md): a power cut could take back an answer, and the close behind it.
+- [A write-off chose the twin that had less](a-write-off-chose-the-twin-that-had-less.md): long after it had gone back to a kept checkpoint.
+- [The catalog waited for no site once the founding ones were written off](the-catalog-waited-for-no-site.md)
+- [A planned removal could take a shard's last copy](a-planned-removal-could-take-the-last-copy.md)
+- [An upgrade was reported as silent depots](an-upgrade-was-reported-as-silent-depots.md)
 - [Steady changes kept a twin from being whole](steady-changes-kept-a-twin-from-being-whole.md): and so a shard's move did not end.
 - [W12: a write-off changed what subscribers had had](w12-a-write-off-changed-the-past.md): only the twins' states were reconciled, and not the answer logs.
 - [N14: a fence outlived the catalog's quorum](n14-a-fence-outlived-the-quorum.md): mended unless the change itself is in doubt.
@@ -346,6 +353,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
 - [The checks from outside, a second time](checks-from-outside-a-second-time.md)
 - [The checks from outside, a third time](checks-from-outside-a-third-time.md): what the promise check had let pass, and writers that race closes.
+- [The checks from outside, a fourth time](checks-from-outside-a-fourth-time.md): tables before a start, and columns that need not leave a depot.
 - [Q1: a question was done without its answers](q1-a-question-was-done-without-its-answers.md): a stream that a depot's log does not mention is closed as far as its others.
 - [Q1: a question was empty while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
@@ -357,6 +365,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A depot that its clients close began to close by the clock](a-listed-depot-closed-by-the-clock.md)
 - [With TLS, one clock that was years wrong stopped a site](a-clock-that-went-back-stopped-a-site-with-tls.md)
 - [`why` derived a row that a lost fact had refuted](why-derived-a-row-that-a-lost-fact-had-refuted.md)
+- [The Kafka source believed a leader that had been deposed](the-kafka-source-believed-a-deposed-leader.md)
+- [A stand-in put both twins of a shard on one machine](a-stand-in-put-both-twins-on-one-machine.md)
 - [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)

@@ -47,6 +47,7 @@ final class Owner {
   private final PausePromise pause;
   private final ClockReporter clockReporter;
   private final ClosesReporter closesReporter;
+  private final TailReporter tailReporter;
   private final TimeLimits limits;
   private final Catalog catalog;
   private final String depot;
@@ -91,6 +92,7 @@ final class Owner {
             releaseFeeds);
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers, pause);
     clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
+    tailReporter = new TailReporter(site.depot(), catalog, log, lead, pause);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     this.catalog = catalog;
     depot = site.depot();
@@ -124,11 +126,15 @@ final class Owner {
   }
 
   /**
-   * A later owner may be on a host that lacks the list. The setting keeps revision 0, which the
+   * A later owner may be on a host that lacks the list. A first setting keeps revision 0, which the
    * catalog is not told of, so a listed depot has no more say in the fleet's clock than before.
    */
   private void recordListing() {
-    if (genesis.foundingAllowanceMillis().isPresent() && log.clockSetting(log.length()).isEmpty()) {
+    Entry.ClockSetting present = clockSetting(log, genesis);
+    if (present.allowanceMillis().isPresent()) {
+      lead.append(List.of(new Entry.ClockSetting(present.revision() + 1, OptionalLong.empty())));
+    } else if (genesis.foundingAllowanceMillis().isPresent()
+        && log.clockSetting(log.length()).isEmpty()) {
       lead.append(List.of(clockSetting(log, genesis)));
     }
   }
@@ -152,11 +158,13 @@ final class Owner {
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
     pause.report();
+    tailReporter.report();
   }
 
   void logCommitted() {
     pause.report();
     reaper.logCommitted();
+    tailReporter.report();
   }
 
   boolean holdsFeeds() {
