@@ -57,6 +57,7 @@ public final class Compiler {
   /**
    * @param own the version's rules as they were written
    * @param isProbe whether even those were put together from the rules of an accepted program
+   * @param hasGuards whether its hand-over leaves out rows that were final before the start
    * @param plainer the same run with a plainer hand-over, in case this one cannot be planned
    */
   record Run(
@@ -64,13 +65,14 @@ public final class Compiler {
       Analysis analysis,
       StartPoint startPoint,
       boolean isProbe,
+      boolean hasGuards,
       Optional<Supplier<Result<Run>>> plainer) {
     Run(Analysis own, Analysis analysis, StartPoint startPoint) {
-      this(own, analysis, startPoint, false, Optional.empty());
+      this(own, analysis, startPoint, false, false, Optional.empty());
     }
 
     Run asProbe() {
-      return new Run(own, analysis, startPoint, true, plainer);
+      return new Run(own, analysis, startPoint, true, hasGuards, plainer);
     }
   }
 
@@ -202,7 +204,9 @@ public final class Compiler {
     var narrowed =
         new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
     Result<Analysis> whole =
-        handover.needed().isEmpty() ? own : Analyzer.analyzeGuarded(handover.program());
+        handover.needed().isEmpty()
+            ? own
+            : attempt(handover.hasGuards(), () -> Analyzer.analyzeGuarded(handover.program()));
     // The guards and the shared copy look values up in further relations, which blinding may bar.
     var unguarded =
         new StartPoint(startPoint.start(), startPoint.since(), scope.comparedWith(List.of()));
@@ -216,7 +220,10 @@ public final class Compiler {
     }
     return whole.then(
         analysis ->
-            Result.of(new Run(own.orElseThrow(), analysis, narrowed, false, plainer), List.of()));
+            Result.of(
+                new Run(
+                    own.orElseThrow(), analysis, narrowed, false, handover.hasGuards(), plainer),
+                List.of()));
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */
@@ -279,13 +286,20 @@ public final class Compiler {
    * its end. Either all derivations of a row are dropped so, or none is.
    */
   static Result<Compiled> plan(Run run, Layout layout, StartPoint startPoint) {
-    Result<Compiled> planned = planAsItIs(run, layout, startPoint);
+    Result<Compiled> planned = attempt(run.hasGuards, () -> planAsItIs(run, layout, startPoint));
     return planned.value().isEmpty() && run.plainer.isPresent()
         ? run.plainer
             .orElseThrow()
             .get()
             .then(plainer -> plan(run.isProbe ? plainer.asProbe() : plainer, layout, startPoint))
         : planned;
+  }
+
+  /** Guards that use up the budget are done without, like those that cannot be planned. */
+  private static <T> Result<T> attempt(boolean hasGuards, Supplier<Result<T>> passes) {
+    return hasGuards
+        ? CompileBudget.tentatively(passes).orElse(new Result<>(Optional.empty(), List.of()))
+        : passes.get();
   }
 
   private static Result<Compiled> planAsItIs(Run run, Layout layout, StartPoint startPoint) {
