@@ -16,6 +16,6 @@
 2. Questions do not end a lane's idleness. After the lane's first program, the twin saves as soon as it has caught up.
 3. It waits for the programs that the confirmed catalog had when it began, and treats later ones as [any other twin does](catching-up-does-not-wait-for-first-backfills.md).
 
-**Tests.** `SteadyChangesTest`, of which six cases failed before, and a mutant.
+**Tests.** `SteadyChangesTest`, of which six cases failed before, and a mutant. `moves` with seed 953 then had no finding on real processes.
 
 **Cost.** One early checkpoint at both twins when the critical or the background lane gets its first program.
