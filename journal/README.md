@@ -264,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The catalog waited for no site once the founding ones were written off](the-catalog-waited-for-no-site.md)
 - [A planned removal could take a shard's last copy](a-planned-removal-could-take-the-last-copy.md)
 - [An upgrade was reported as silent depots](an-upgrade-was-reported-as-silent-depots.md)
+- [A change of priority stopped a program for a holiday](a-change-of-priority-stopped-a-program-for-a-holiday.md): four ways of ending the run that was answering.
 - [Steady changes kept a twin from being whole](steady-changes-kept-a-twin-from-being-whole.md): and so a shard's move did not end.
 - [W12: a write-off changed what subscribers had had](w12-a-write-off-changed-the-past.md): only the twins' states were reconciled, and not the answer logs.
 - [N14: a fence outlived the catalog's quorum](n14-a-fence-outlived-the-quorum.md): mended unless the change itself is in doubt.

@@ -6,8 +6,10 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.SwitchedOffSites;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 
 /** A program's priority, which chooses its lane. */
 final class PriorityCalls {
@@ -67,26 +69,65 @@ final class PriorityCalls {
             return;
           }
           requireAdminFor(session.exchange(), run.priority());
-          WrittenOffSites lost = WrittenOffSites.of(session.ask(it -> it.catalog().current()));
-          restarts.requireFacts(
-              session,
-              program.versionRuns().stream()
-                  .filter(one -> isFirst && one.priority() != lane)
-                  .toList(),
-              (one, since) -> requireNone(lost.missedBy(one, since)),
-              ADVICE_ON_EXPIRY,
-              () ->
-                  restarts.restart(
-                      session,
-                      run,
-                      later -> {
-                        long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
-                        requireNone(lost.missedBy(run, since));
-                        return new Change.SetPriority(run.id(), lane, later);
-                      },
-                      ADVICE_ON_EXPIRY,
-                      () -> move(session, lane, false)));
+          List<Deployment> uncovered = isFirst ? uncoveredRuns(program, lane) : List.of();
+          if (uncovered.isEmpty()) {
+            move(session, lane, isFirst, program, run, SwitchedOffSites.NONE);
+          } else {
+            session.<SwitchedOffSites>await(
+                (machines, done) ->
+                    machines.role().replacements().findSwitchedOff(program, uncovered, done),
+                off -> move(session, lane, isFirst, program, run, off));
+          }
         });
+  }
+
+  private void move(
+      Session<Tally> session,
+      Lane lane,
+      boolean isFirst,
+      Deployment program,
+      Deployment run,
+      SwitchedOffSites off) {
+    WrittenOffSites lost = WrittenOffSites.of(session.ask(it -> it.catalog().current()));
+    ObjLongConsumer<Deployment> check =
+        (one, since) -> {
+          requireNone(lost.missedBy(one, since));
+          requireNoneOff(off.awaitedBy(one, since));
+        };
+    restarts.requireFacts(
+        session,
+        program.versionRuns().stream().filter(one -> isFirst && one.priority() != lane).toList(),
+        check,
+        ADVICE_ON_EXPIRY,
+        () ->
+            restarts.restart(
+                session,
+                run,
+                later -> {
+                  check.accept(run, later.map(it -> it.lookBack().earliest()).orElse(run.since()));
+                  return new Change.SetPriority(run.id(), lane, later);
+                },
+                ADVICE_ON_EXPIRY,
+                () -> move(session, lane, false)));
+  }
+
+  /**
+   * The runs for which no other would answer until they have caught up: those of earlier versions,
+   * and one that goes back to the lane that still answers for it.
+   */
+  private static List<Deployment> uncoveredRuns(Deployment program, Lane lane) {
+    boolean goesBack = program.previousRun().filter(run -> run.priority() == lane).isPresent();
+    return program.versionRuns().stream()
+        .filter(run -> run.priority() != lane && (goesBack || run.id() != program.id()))
+        .toList();
+  }
+
+  private static void requireNoneOff(List<String> depots) {
+    if (!depots.isEmpty()) {
+      throw Problem.unavailable(
+          "the program would stand still until that lane has read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on. Nothing was changed"
+              .formatted(String.join(" and ", depots)));
+    }
   }
 
   private static void requireNone(List<String> lostSites) {

@@ -232,10 +232,24 @@ public final class AnswerLane {
     requireNonNull(runs.get(run.id())).makePrevious();
   }
 
-  /** A program that has made no progress yet has caught up when its lane has. */
-  boolean hasCaughtUp(long id) {
+  /**
+   * A program that has made no progress yet has caught up when its lane has. A log may also be
+   * empty for the loss of a disk, so the caller says whether it is known to be up to date.
+   */
+  boolean hasCaughtUp(long id, boolean isLogUpToDate) {
     ProgramRun run = requireNonNull(runs.get(id));
-    return run.hasCaughtUp() || (run.log().progress() == Time.NEVER && shardBehind(id).isEmpty());
+    return run.hasCaughtUp()
+        || (isLogUpToDate && run.log().progress() == Time.NEVER && shardBehind(id).isEmpty());
+  }
+
+  /** Whether a twin of each shard that has caught up has told the progress of all its logs. */
+  boolean hasProgressOfEveryShard(long version) {
+    return reports.entrySet().stream()
+            .filter(one -> one.getValue().current() && one.getValue().version() >= version)
+            .map(one -> one.getKey().shard())
+            .distinct()
+            .count()
+        == currentAt.length;
   }
 
   void detach(long id) {

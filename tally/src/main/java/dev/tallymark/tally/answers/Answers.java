@@ -195,10 +195,19 @@ public final class Answers {
 
   /** The ids of the programs that no longer need their previous runs. To be asked now and then. */
   public List<Long> caughtUpInNewLanes() {
+    boolean isWhole = !moving.isEmpty() && areWhole();
     return moving.values().stream()
-        .filter(program -> in(program.priority()).hasCaughtUp(program.id()))
+        .filter(
+            program ->
+                in(program.priority())
+                    .hasCaughtUp(program.id(), isWhole && hasHeardOldLane(program)))
         .map(Deployment::id)
         .toList();
+  }
+
+  private boolean hasHeardOldLane(Deployment program) {
+    Lane old = program.previousRun().orElseThrow().priority();
+    return !clerk.isFenced(program.origin()) && in(old).hasProgressOfEveryShard(program.id());
   }
 
   public AnswerLane in(Lane lane) {

@@ -229,6 +229,10 @@ final class Cutover {
   }
 
   private List<Site> sitesAhead() {
+    return sitesAhead(fleet);
+  }
+
+  static List<Site> sitesAhead(Fleet fleet) {
     return fleet.sites().values().stream()
         .filter(site -> !site.isWrittenOff())
         .filter(site -> site.status().closedAhead().isPresent() || site.hasLeft())
@@ -502,9 +506,12 @@ final class Cutover {
     if (off.isEmpty() || !(verdict instanceof RunPlanner.Draft(Deployment draft, _))) {
       return new Outlook(verdict, List.of());
     }
+    // A run that has yet to catch up in a new lane loses the one that answers for it.
+    Deployment program = subject.program();
+    long moving = program.previousRun().isPresent() ? program.id() : Deployment.NO_ID;
     List<Debt> debts =
         draft.versionRuns().stream()
-            .filter(run -> run.id() == Deployment.NO_ID)
+            .filter(run -> run.id() == Deployment.NO_ID || run.id() == moving)
             .map(run -> Debt.of(Planned.of(run, context.genesis).plan(), run.since()))
             .toList();
     return new Outlook(
@@ -517,7 +524,7 @@ final class Cutover {
   }
 
   /** Of a depot that left under an earlier build, the catalog may have no log to go by. */
-  private static boolean isAwaited(Site site, Debt debt, long covered) {
+  static boolean isAwaited(Site site, Debt debt, long covered) {
     return site.status()
         .closedAhead()
         .filter(log -> !site.hasLeft() || log.through() == Time.FOR_EVER)

@@ -8,11 +8,15 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.OldTables;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
 import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,6 +119,38 @@ public final class Replacements {
             List.of(new RunPlanner(context.genesis())),
             planner -> planner.lastWait(program, newest, revisions),
             found -> done.accept(found.getFirst()));
+  }
+
+  /**
+   * Calls back once, with the sites that may be off and that these runs of a program might need.
+   */
+  public void findSwitchedOff(
+      Deployment program, List<Deployment> runs, Consumer<SwitchedOffSites> done) {
+    List<Site> ahead = Cutover.sitesAhead(catalog.current());
+    if (ahead.isEmpty()) {
+      done.accept(SwitchedOffSites.NONE);
+      return;
+    }
+    context
+        .depots()
+        .accept(
+            logs -> {
+              List<Site> off =
+                  ahead.stream().filter(one -> logs.silent().contains(one.depot())).toList();
+              context
+                  .workers()
+                  .map(
+                      List.of(runs),
+                      all ->
+                          all.stream().collect(Collectors.toMap(Deployment::id, this::leastDebtOf)),
+                      debts ->
+                          done.accept(
+                              new SwitchedOffSites(off, debts.getFirst(), progress(program))));
+            });
+  }
+
+  private Debt leastDebtOf(Deployment run) {
+    return Debt.of(Planned.of(run, context.genesis()).plan(), Time.FOR_EVER);
   }
 
   /** Calls back once, with the tally nodes that give no reply. */

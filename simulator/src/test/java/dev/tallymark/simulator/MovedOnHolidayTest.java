@@ -1,0 +1,56 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A program has moved to a lane that cannot catch up while a depot is off. The old one answers. */
+class MovedOnHolidayTest {
+  private static final String MISSING = ScriptedFleet.example("missing");
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+  private final Reviser admin = new Reviser(fleet, "t0");
+  private final Deployment program = admin.deploy("missing", MISSING);
+
+  MovedOnHolidayTest() {
+    fleet.scan("early", "d000", HOUR, "arrive");
+    fleet.scan("open", "d001", 29 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.closeAhead(900 * HOUR, "d001");
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.CRITICAL));
+    fleet.world.run(30_000);
+  }
+
+  @Test
+  void aReplacementDoesNotEndTheOldLane() {
+    assertThat(admin.replace(admin.now("missing"), MISSING.replace("24h", "25h"), 500 * HOUR))
+        .isEqualTo(new ReplaceOutcome.SwitchedOff(List.of("d001")));
+
+    expectItGoesOn();
+  }
+
+  @Test
+  void norDoesANodeOnAnEmptyDisk() {
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.COPY);
+    fleet.wipeAndStart("t2");
+    fleet.world.run(15_000);
+    mend.run();
+
+    expectItGoesOn();
+  }
+
+  private void expectItGoesOn() {
+    fleet.close(100 * HOUR, "d000");
+    fleet.settle();
+    assertThat(admin.rowsAt("t0", program)).containsExactly("early v1", "open v1");
+    assertThat(admin.progressAt("t0", program)).isEqualTo(100 * HOUR);
+  }
+}
