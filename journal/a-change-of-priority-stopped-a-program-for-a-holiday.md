@@ -7,7 +7,7 @@
 **Cause.** The new lane must read the depot's facts, so it cannot catch up, and only the old run can answer. Each case ended that run.
 A move back keeps the wrong one of the two runs, an earlier version has no old run beside it, and a replacement keeps only the new lane's. The emptied node took its empty log to mean that the program had never made progress, and so declared the new lane caught up.
 
-**Fix.** A node believes an empty log only once it is whole, and a twin of each shard of the old lane has told it the program's progress.
+**Fix.** A node believes an empty log only once it is whole, has lost no answers, and a twin of each shard of the old lane has told it the program's progress.
 The other three get 503 and change nothing, if the run that would be left owes facts of a depot that has closed ahead or left and gives no reply. A single move is still made, and the old lane answers until the depot is back.
 
 **Why those are refused.** To keep the answering run would change how the catalog applies those changes, which nodes of two builds must do alike. An earlier version would also need a second run beside it, for which the catalog has no place.

@@ -10,6 +10,8 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A program has moved to a lane that cannot catch up while a depot is off. The old one answers. */
 class MovedOnHolidayTest {
@@ -37,11 +39,13 @@ class MovedOnHolidayTest {
     expectItGoesOn();
   }
 
-  @Test
-  void norDoesANodeOnAnEmptyDisk() {
+  /** After the longer time it has given up the search for a copy of the answers. */
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 15_000})
+  void norDoesANodeOnAnEmptyDisk(int millisWithoutACopy) {
     Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.COPY);
     fleet.wipeAndStart("t2");
-    fleet.world.run(15_000);
+    fleet.world.run(millisWithoutACopy);
     mend.run();
 
     expectItGoesOn();

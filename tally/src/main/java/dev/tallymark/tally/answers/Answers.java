@@ -206,8 +206,11 @@ public final class Answers {
   }
 
   private boolean hasHeardOldLane(Deployment program) {
-    Lane old = program.previousRun().orElseThrow().priority();
-    return !clerk.isFenced(program.origin()) && in(old).hasProgressOfEveryShard(program.id());
+    Deployment old = program.previousRun().orElseThrow();
+    AnswerLane lane = in(old.priority());
+    return !clerk.isFenced(program.origin())
+        && !lane.holdsBack(old.id())
+        && lane.hasProgressOfEveryShard(program.id());
   }
 
   public AnswerLane in(Lane lane) {
