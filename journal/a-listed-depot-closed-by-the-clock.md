@@ -9,6 +9,8 @@ A listed newcomer did the same with no fault, in a fleet that was founded with a
 
 **Fix.** A listed owner puts a manual setting in its log, if that has none. So the setting holds for every later owner, and is in backups. If the log's setting is the wall clock, a listed owner now ends that too, which a tester of this fix found missing. A node now knows outright whether it is listed.
 
+A second tester found that the new entry made an upgrade spoil the last backup of a listed depot that had left or was resting. One that has left now writes none, and one that rests writes it before its next fact or close.
+
 **Tests.** `ClockSettingTest`: `aListedDepotStaysManualOnHostsThatLackTheList`, `aListingEndsAnEarlierSettingOfTheWallClock` and `aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock`. Each has a mutant.
 
 **Cost.** A depot that is taken off the list stays manual until `depot clock wall` is run, since that cannot be told from a host that lacks the list. Such a host also does not refuse that command. The entry is of a kind that older builds read.

@@ -6,12 +6,10 @@
 
 **Cause.** The fleet cannot tell a node that is destroyed from one that is cut off, so it takes a removal for the operator's word that a silent node is lost. But this operator had said nothing of the kind.
 
-**Fix.** If the node replied when the command began, it is released and removed only once every shard has a `current` twin on another node. The command says what it waits for. To give the node up, run it again while the node does not reply.
+**Fix.** If the node replied when the command began, it is released and removed only once every shard has a `current` twin on another node. For a shard that it ran, that other node must be `whole` too: a tester of the first fix lost the last copy in three ways, since a twin with nothing is `current` while the depots are silent or refuse it. The command says what it waits for. To give the node up, run it again while the node does not reply.
 
-**Why the fleet itself does not refuse.** If both twins are destroyed, their stand-ins wait until every tally node has said that it has no copy, and only the removal ends that wait. Nor can it ask for a twin that is `whole`, since none becomes so while a site is destroyed.
+**Why the fleet itself does not refuse.** If both twins are destroyed, their stand-ins wait until every tally node has said that it has no copy, and only the removal ends that wait. Nor can the fleet ask for a twin that is `whole`, since none becomes so while a site is destroyed.
 
 **Test.** `RemovalOfLastCopyIT`.
 
-**Cost.** A removal of a running node also waits while some other shard has no current twin.
-
-**What remains.** A twin is `current` without the depots that are silent. So the last copy of what a destroyed site had sent can still go with a node that falls silent during its removal, if the other twin's disk is lost too.
+**Cost.** A removal of a running node also waits while some other shard has no current twin, and while the nodes that are to keep its shards are not whole, as while a site is silent.

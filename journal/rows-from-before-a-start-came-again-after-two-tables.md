@@ -13,6 +13,6 @@ We did not negate a further copy of the rules for each table. That would cover e
 
 **Tests.** `QuestionsAcrossTablesTest`, `StartAfterTableTest` and two mutants. `VersionModels` now refuses a row that a table in between gave, and no longer demands one that was final at the start. `VersionModelsTest` shows the first.
 
-**Cost.** Each candidate of such a hand-over is looked up in the tables of up to eight periods, and in each pair of them if its window comes from a table. Those tables are kept while the run lasts. A start point has a further part, which only one with predecessors can have. If the guards cannot be planned, the run goes without them.
+**Cost.** Each candidate of such a hand-over is looked up in the tables of up to eight periods, and in each pair of them if its window comes from a table. Those tables are kept while the run lasts. A start point has a further part, which only one with predecessors can have. If the guards cannot be planned, the run goes without them. That holds too if they use up the budget for planning, which a tester found refused (`PlanningCostTest`). Such a request can take twice the budget.
 
 **What is left.** The row can still come again if tables alone cannot show that it was given: if a rule counts over a window from a table, reads a changed table inside a negation, or joins such a window's rows with other facts in another rule. It can also come from a table more than eight periods back, and where over eight tables [share one copy of the rules](many-tables-barred-a-reader-with-a-start.md). A `@KnownBug` test pins the join.

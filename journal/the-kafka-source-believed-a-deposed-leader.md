@@ -9,8 +9,10 @@
 **Fix.** `LeaderLogs` asks every replica who leads, and takes the ends from the leader with the latest epoch. There are no ends while a replica in sync is silent, since it may be the successor. That also finds a partition that the deposed broker has not heard of.
 A consumer stays with such a broker, so after four rounds the source makes a new one, from the true leaders and the last commit. It also warns when Kafka holds its closes up.
 
+A tester of this fix found that closes then overtook 25 s of scans whose producer was still waiting at the deposed leader. So for 35 s from the first sight of one, Kafka counts as being in trouble.
+
 A first fix only took the furthest end of all replicas. No scan was closed over, but closes stood still until the broker's link was back, so we replaced it.
 
-**Test.** `LeaderLogsTest`. On three real brokers the tester's script holds, with closes 5 to 6 s behind throughout the cut.
+**Test.** `LeaderLogsTest`. On three real brokers the tester's script holds.
 
-**Cost.** The source calls each broker that has a replica, twice a second.
+**Cost.** The source calls each broker that has a replica, twice a second. It neither reads nor closes while a replica in sync is out of reach. Closes wait for 35 s and the grace when a leader is deposed without knowing it. A producer with a longer `request.timeout.ms` needs a longer `--grace`.

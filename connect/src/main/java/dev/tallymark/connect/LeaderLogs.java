@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +55,13 @@ final class LeaderLogs {
 
   private static final long PAUSE_MILLIS = 100;
 
+  /**
+   * A producer waits 30 s by default for a leader that cannot reply, and then looks for another.
+   */
+  private static final long PRODUCERS_PATIENCE_NANOS = Duration.ofSeconds(35).toNanos();
+
+  private record PartitionEpoch(TopicPartition partition, int epoch) {}
+
   /** A partition as one broker knows it, with the brokers that that one takes to be alive. */
   private record View(PartitionMetadata state, Map<Integer, Node> alive) {
     View orLater(View other) {
@@ -78,6 +86,9 @@ final class LeaderLogs {
 
   private final Brokers brokers;
 
+  /** When each deposed leader that still goes on was first seen, by the steady clock. */
+  private final Map<PartitionEpoch, Long> deposedSince = new HashMap<>();
+
   LeaderLogs(Brokers brokers) {
     this.brokers = brokers;
   }
@@ -97,6 +108,24 @@ final class LeaderLogs {
     }
   }
 
+  /** Whether the last ends showed a deposed leader at which producers may still be waiting. */
+  boolean mayHoldProducersUp(long nowNanos) {
+    return deposedSince.values().stream()
+        .anyMatch(since -> nowNanos - since < PRODUCERS_PATIENCE_NANOS);
+  }
+
+  private void noteDeposed(List<View> claims, Map<TopicPartition, View> latest) {
+    var deposed = new HashSet<PartitionEpoch>();
+    for (View claim : claims) {
+      TopicPartition partition = claim.state.topicPartition;
+      if (!claim.state.leaderId.equals(requireNonNull(latest.get(partition)).state.leaderId)) {
+        deposed.add(new PartitionEpoch(partition, claim.state.leaderEpoch.orElse(-1)));
+      }
+    }
+    deposedSince.keySet().retainAll(deposed);
+    deposed.forEach(one -> deposedSince.putIfAbsent(one, System.nanoTime()));
+  }
+
   private Map<TopicPartition, View> latestViews(Collection<TopicDescription> topics) {
     Map<String, Uuid> ids =
         topics.stream()
@@ -106,10 +135,14 @@ final class LeaderLogs {
     var asked = new HashSet<Integer>();
     var replied = new HashSet<Integer>();
     var views = new HashMap<TopicPartition, View>();
+    var claims = new ArrayList<View>();
     while (toAsk.poll() instanceof Node broker) {
       if (!broker.isEmpty() && asked.add(broker.id())) {
         try {
           for (View view : viewsAt(broker, ids)) {
+            if (view.state.leaderId.equals(Optional.of(broker.id()))) {
+              claims.add(view);
+            }
             if (view.equals(views.merge(view.state.topicPartition, view, View::orLater))) {
               view.state.replicaIds.stream()
                   .filter(view.alive::containsKey)
@@ -127,6 +160,7 @@ final class LeaderLogs {
         || !views.values().stream().allMatch(it -> replied.containsAll(it.inSync()))) {
       throw new NetworkException("a replica that may be the leader did not reply");
     }
+    noteDeposed(claims, views);
     return views;
   }
 

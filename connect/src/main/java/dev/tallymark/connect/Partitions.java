@@ -226,6 +226,9 @@ final class Partitions {
     }
     Map<TopicPartition, LeaderLogs.End> before = atLastProbe;
     atLastProbe = probedLogs.ends(settings.requireWritable());
+    if (probedLogs.mayHoldProducersUp(System.nanoTime())) {
+      throw new KafkaException("a deposed leader may be holding producers up");
+    }
     atLastProbe.forEach(
         (partition, end) -> {
           if (before.get(partition) instanceof LeaderLogs.End earlier

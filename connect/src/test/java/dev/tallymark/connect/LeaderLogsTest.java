@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ class LeaderLogsTest {
 
   private final Belief deposed = new Belief(1, 0, 4, List.of(0, 1, 2), 50);
   private final Map<Integer, Belief> reachable = new HashMap<>(Map.of(0, deposed));
+  private final LeaderLogs logs = new LeaderLogs(this::ask);
 
   @Test
   void theEndIsThatOfTheLatestLeader() throws Exception {
@@ -64,10 +66,25 @@ class LeaderLogsTest {
     assertThatThrownBy(this::ends).isInstanceOf(NetworkException.class);
   }
 
+  @Test
+  void producersGetTheTimeToGiveUpOnIt() throws Exception {
+    reachable.put(1, deposed);
+    reachable.put(2, deposed);
+    var _ = ends();
+    assertThat(logs.mayHoldProducersUp(System.nanoTime())).isFalse();
+
+    reachable.put(2, new Belief(1, 2, 5, List.of(1, 2), 200));
+    long before = System.nanoTime();
+    var _ = ends();
+    assertThat(logs.mayHoldProducersUp(before + Duration.ofSeconds(30).toNanos())).isTrue();
+    assertThat(logs.mayHoldProducersUp(System.nanoTime() + Duration.ofSeconds(40).toNanos()))
+        .isFalse();
+  }
+
   private Map<TopicPartition, LeaderLogs.End> ends() throws InterruptedException {
     var asItKnowsIt = new TopicPartitionInfo(0, ALL.getFirst(), ALL, ALL);
-    return new LeaderLogs(this::ask)
-        .ends(List.of(new TopicDescription("scans", false, List.of(asItKnowsIt), Set.of(), TOPIC)));
+    return logs.ends(
+        List.of(new TopicDescription("scans", false, List.of(asItKnowsIt), Set.of(), TOPIC)));
   }
 
   private AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) {

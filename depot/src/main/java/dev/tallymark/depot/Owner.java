@@ -112,7 +112,7 @@ final class Owner {
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
     if (genesis.isClosedByClients()) {
-      recordListing();
+      followListing();
     } else if (log.length() == 0 && !genesis.fleet().sites().containsKey(depot)) {
       adoptFleetsClock();
     }
@@ -125,15 +125,29 @@ final class Owner {
     catalogChanged();
   }
 
+  /** A depot that rests or has left adds nothing needless, so that its last backup stays good. */
+  private void followListing() {
+    Entry.ClockSetting present = clockSetting(log, genesis);
+    List<Mark> marks = log.prefix(log.length()).marks();
+    boolean hasLeft =
+        !marks.isEmpty() && marks.stream().allMatch(mark -> mark.through() == Time.FOR_EVER);
+    if (hasLeft) {
+      return;
+    }
+    if (present.allowanceMillis().isPresent()) {
+      lead.append(List.of(new Entry.ClockSetting(present.revision() + 1, OptionalLong.empty())));
+    } else if (!pause.hasTakenNothingSinceItsCloseAhead()) {
+      recordListing();
+    }
+  }
+
   /**
-   * A later owner may be on a host that lacks the list. A first setting keeps revision 0, which the
+   * A later owner may be on a host that lacks the list. The setting keeps revision 0, which the
    * catalog is not told of, so a listed depot has no more say in the fleet's clock than before.
    */
   private void recordListing() {
-    Entry.ClockSetting present = clockSetting(log, genesis);
-    if (present.allowanceMillis().isPresent()) {
-      lead.append(List.of(new Entry.ClockSetting(present.revision() + 1, OptionalLong.empty())));
-    } else if (genesis.foundingAllowanceMillis().isPresent()
+    if (genesis.isClosedByClients()
+        && genesis.foundingAllowanceMillis().isPresent()
         && log.clockSetting(log.length()).isEmpty()) {
       lead.append(List.of(clockSetting(log, genesis)));
     }
@@ -356,6 +370,7 @@ final class Owner {
   private void record(Intake.Decision decision) {
     if (!decision.entries().isEmpty()) {
       recordSchema();
+      recordListing();
       lead.append(decision.entries());
       if (decision.reply() instanceof Depot.Closed closed && closed.through() == Time.FOR_EVER) {
         lead.whenCommitted(this::reportEnds);

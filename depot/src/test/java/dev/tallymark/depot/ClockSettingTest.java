@@ -104,6 +104,18 @@ class ClockSettingTest {
     assertThat(rig.history.closedThrough()).isEqualTo(closed);
   }
 
+  @Test
+  void aListingAddsNothingToTheLogOfADepotThatHasLeft() {
+    var rig = Rig.wall(0);
+    rig.close(rig.a, Time.FOR_EVER);
+    rig.world.run(5_000);
+    long length = rig.a.node().log().length();
+    rig.site.forEach(member -> rig.listedAsManual.add(member.name()));
+    restart(rig);
+
+    assertThat(rig.a.node().log().length()).isEqualTo(length);
+  }
+
   private static void restart(Rig rig) {
     rig.site.forEach(Machine::crash);
     rig.site.forEach(Machine::start);

@@ -6,8 +6,15 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class PlanningCostTest {
@@ -37,6 +44,50 @@ class PlanningCostTest {
       out(p, t) :- quota(p, _), b(_, 0, s), out(p, t), s < t,
         count : { b(_, n, u), u <= bucket(t + 3, 3), t + 1 < u, pack{at: v, item: p, container: p}, t - 1 > v } > 1.
       """;
+
+  @Test
+  void aHandoverDoesWithoutGuardsThatUseUpTheBudget() {
+    var schema =
+        new Source(
+            "schema.dl",
+            """
+            .stream a(k: symbol, d: symbol owner, t: time clock, v: number, s: symbol)
+            .stream b(k: symbol, d: symbol owner, t: time clock, v: number)
+            .static lim(s: symbol, w: number)
+            """);
+    var source =
+        new Source(
+            "program.dl",
+            """
+            .decl o(k: symbol, d: symbol, t: time, v: number) .output o
+            o(k, d, t3, v3) :- a{k: k, d: d, t: t, v: v, s: s}, substr(k, 1, 1) = "2", lim(s, _),
+              _ = max v1 : { a{k: k, d: d, t: t1, v: v1}, v1 < 3, t < t1, t1 <= t + v * 3000, t1 <= t + 20000 },
+              b{k: k, t: t2, v: 3}, t2 < t,
+              a{k: k, d: "d000", t: t3, v: v3, s: s3}, s3 != "z", t < t3, t3 <= t + v * 3000.
+            """);
+    var earlier = new ArrayList<EarlierTables>();
+    var predecessors = new ArrayList<Predecessor>();
+    for (int table = 0; table < 3; table++) {
+      var tables = new TreeMap<>(Map.of("lim", "lim@%016x".formatted(table)));
+      long until = 30_000 + table * 3_000;
+      earlier.add(new EarlierTables(tables, table == 0 ? Time.NEVER : until - 3_000, until));
+      predecessors.add(new Predecessor("", 0, tables, until));
+    }
+    var plain =
+        new RunScope(
+            Time.FOR_EVER,
+            new TreeMap<>(Map.of("lim", "lim@%016x".formatted(3))),
+            List.of(),
+            predecessors);
+    var start = new StartPoint(37_000, OptionalLong.empty(), plain.comparedWith(earlier));
+    Schema checked = Language.schema(schema).orElseThrow();
+
+    Result<Compiler.Compiled> planned =
+        new CompileBudget()
+            .limit(source, () -> Compiler.compile(checked, source, new Layout.Fleet(1), start));
+
+    assertThat(planned.value()).isPresent();
+  }
 
   @Test
   void aProofIsNotPaidForAgainInEachPlacementThatIsTried() {

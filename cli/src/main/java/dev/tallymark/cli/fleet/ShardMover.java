@@ -37,11 +37,16 @@ record ShardMover(Admin admin) {
    */
   void evacuate(String node) throws IOException, InterruptedException {
     boolean isGivenUp = !replies(node);
+    var ran = new TreeSet<Integer>();
     for (int looks = 1; ; looks++) {
       JsonNode shards = shards();
+      shards
+          .valueStream()
+          .filter(shard -> runs(node, shard))
+          .forEach(shard -> ran.add(shard.path("shard").asInt()));
       if (shards.valueStream().noneMatch(shard -> runs(node, shard))) {
         if (!isGivenUp) {
-          awaitOtherCopies(node);
+          awaitOtherCopies(node, ran);
         }
         return;
       }
@@ -49,7 +54,7 @@ record ShardMover(Admin admin) {
         if (looks % LOOKS_A_RELEASE == 0
             && moving(shards).stream().anyMatch(shard -> runs(node, shard))
             && !replies(node)) {
-          Set<Integer> lacking = isGivenUp ? Set.of() : shardsWithNoCurrentTwinBut(node);
+          Set<Integer> lacking = isGivenUp ? Set.of() : shardsWithNoCopyBut(node, ran);
           if (lacking.isEmpty()) {
             removeLost(node);
           } else {
@@ -76,34 +81,51 @@ record ShardMover(Admin admin) {
   }
 
   /** A stand-in may have taken the node's place while it was silent, and have no copy yet. */
-  private void awaitOtherCopies(String node) throws IOException, InterruptedException {
-    Set<Integer> lacking = shardsWithNoCurrentTwinBut(node);
+  private void awaitOtherCopies(String node, Set<Integer> ran)
+      throws IOException, InterruptedException {
+    Set<Integer> lacking = shardsWithNoCopyBut(node, ran);
     for (int looks = 1; !lacking.isEmpty(); looks++) {
       if (looks % LOOKS_A_RELEASE == 0) {
         sayWhyKept(node, lacking);
       }
       Thread.sleep(LOOK);
-      lacking.retainAll(shardsWithNoCurrentTwinBut(node));
+      lacking.retainAll(shardsWithNoCopyBut(node, ran));
     }
   }
 
   private static void sayWhyKept(String node, Set<Integer> lacking) {
     System.out.printf(
-        "No other twin of the shards %s is current, so %s is kept. If it is lost for good, run this again while it does not reply.%n",
+        "No other node is known to have a copy of the shards %s, so %s is kept. If it is lost for good, run this again while it does not reply.%n",
         lacking, node);
   }
 
-  private Set<Integer> shardsWithNoCurrentTwinBut(String node)
+  /**
+   * A twin that has nothing is current too, while the depots are silent or refuse it. So for a
+   * shard that the node has run, the other twin's node must be whole.
+   */
+  private Set<Integer> shardsWithNoCopyBut(String node, Set<Integer> ran)
       throws IOException, InterruptedException {
     JsonNode twins = admin.call("GET", "/v1/fleet", "", "the state of the twins").path("twins");
     var shards = new TreeSet<Integer>();
     twins.forEach(twin -> shards.add(twin.path("shard").asInt()));
-    twins
-        .valueStream()
-        .filter(twin -> !twin.path("node").asString().equals(node))
-        .filter(twin -> twin.path("state").asString().equals("current"))
-        .forEach(twin -> shards.remove(twin.path("shard").asInt()));
+    for (JsonNode twin : twins) {
+      String other = twin.path("node").asString();
+      int shard = twin.path("shard").asInt();
+      if (shards.contains(shard)
+          && !other.equals(node)
+          && twin.path("state").asString().equals("current")
+          && (!ran.contains(shard) || isWhole(other))) {
+        shards.remove(shard);
+      }
+    }
     return shards;
+  }
+
+  private boolean isWhole(String node) throws IOException, InterruptedException {
+    return admin
+        .health(admin.dir().config().process(node))
+        .filter(health -> health.path("whole").asBoolean(false))
+        .isPresent();
   }
 
   private boolean replies(String node) throws IOException, InterruptedException {

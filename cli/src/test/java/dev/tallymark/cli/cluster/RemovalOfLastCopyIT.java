@@ -29,6 +29,7 @@ class RemovalOfLastCopyIT {
   private final AtomicInteger looksAtTwins = new AtomicInteger();
   private final AtomicInteger looksAtHealth = new AtomicInteger();
   private final AtomicInteger removals = new AtomicInteger();
+  private volatile int wholeAtLook = 2;
   private volatile boolean isLeaving;
   private volatile boolean hadOtherCopy;
 
@@ -43,6 +44,16 @@ class RemovalOfLastCopyIT {
     removeAfterReplies(1);
 
     assertThat(hadOtherCopy).as("another twin was current at the removal").isTrue();
+  }
+
+  @Test
+  void norWhileTheOtherTwinIsCurrentButNotWhole() throws Exception {
+    isLeaving = true;
+    looksAtTwins.set(1);
+    wholeAtLook = 3;
+    removeAfterReplies(1);
+
+    assertThat(hadOtherCopy).as("another twin was whole at the removal").isTrue();
   }
 
   @Test
@@ -107,9 +118,11 @@ class RemovalOfLastCopyIT {
               call,
               "{'twins': [{'shard': 0, 'node': 't0', 'state': '%s'}]}"
                   .formatted(looksAtTwins.incrementAndGet() > 1 ? "current" : "catching up"));
+      case "/v1/health" ->
+          reply(call, "{'whole': %b}".formatted(looksAtTwins.get() >= wholeAtLook));
       default -> {
         if (removals.getAndIncrement() == 0) {
-          hadOtherCopy = looksAtTwins.get() > 1;
+          hadOtherCopy = looksAtTwins.get() >= wholeAtLook;
         }
         isLeaving = false;
         reply(call, "{}");
