@@ -31,4 +31,18 @@ A member whose log may be old takes each one that follows its own end. The diges
 **Cost.** The catalog has one more kind of change, which is not made while a voter runs an earlier build, and up to 32 KiB more for a site. A restored site that had closed ahead hears the catalog before it heeds a twin.
 
 **What remains.** A program's state may hold private values, and so cannot go into the catalog. A depot that has closed for ever writes such states before it expires facts, so switch it off before you back it up.
-A backup is also an old copy if both disks were lost before the catalog had heard of a later entry, or if those entries took over 32 KiB.
+A backup is also an old copy if both disks were lost before the catalog had heard of a later entry, or if those entries took over 32 KiB. `RestoredSiteTest` has the first as a known bug.
+
+## A restart wrote the schema again
+
+**How it showed.** Once the schema had grown, one restart of a quiet or retired depot made its complete backup an old copy.
+
+**Found by** a tester of the operator's tools.
+
+**Cause.** Each session began by putting the schema in the log, although the log had that revision.
+
+**Fix.** The store says which revision the log has (`LastSchemaNews`), and a session then repeats it only before its first fact or close.
+
+**Test.** `RestoredSiteTest.aRestartAfterTheSchemaHasGrownDoesNotMakeABackupOld`.
+
+**Cost.** One more key in the store. A store of an earlier build lacks it, so its first session repeats the news once more.

@@ -58,6 +58,9 @@ final class Owner {
   /** The newest revision of the schema that this session has put in the log. */
   private int recordedRevision;
 
+  /** One that the log had before. */
+  private final int recordedEarlier;
+
   Owner(
       Host host,
       Genesis genesis,
@@ -72,6 +75,7 @@ final class Owner {
     this.log = log;
     this.lead = lead;
     streams = log.streams();
+    recordedEarlier = log.recordedSchemaRevision();
     intake = new Intake(log, host.random());
     lateness = new LatenessMeter(host, streams);
     reporter =
@@ -328,9 +332,15 @@ final class Owner {
     }
   }
 
-  /** A depot that rests records it only before its next fact or close. */
+  /**
+   * A depot that rests records it only before its next fact or close. So does one whose log has it
+   * already, so that a restart does not make its backups old.
+   */
   private void recordSchemaUnlessResting() {
-    if (!pause.isResting()) {
+    boolean isInLog =
+        recordedEarlier >= streams.known().changes().revision()
+            && streams.known().disputed().isEmpty();
+    if (!pause.isResting() && !isInLog) {
       recordSchema();
     }
   }

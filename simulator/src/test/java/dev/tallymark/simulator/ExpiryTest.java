@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** I8, one execution at a time. Facts are kept for two hours. */
 class ExpiryTest {
   /** A depot keeps its candidates for longer than their facts are kept. */
-  private static final String DWELL = ScriptedFleet.QUIET.replace("1h", "10h");
+  static final String DWELL = ScriptedFleet.QUIET.replace("1h", "10h");
 
   private static final String SEEN =
       """

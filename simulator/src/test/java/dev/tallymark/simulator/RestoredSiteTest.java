@@ -68,15 +68,7 @@ class RestoredSiteTest {
   @Test
   void andThoughTheSchemaHasGrown() {
     FakeDisk.Copy backup = closeAheadAndBackUp();
-    String grown =
-        ScriptedFleet.example("../schema").replace(" blinded", "") + ".static extra(a: symbol)\n";
-    var known = new KnownSchema(ScriptedFleet.SCHEMA);
-    fleet.catalog.apply(
-        new Change.ExtendSchema(
-            known
-                .changes()
-                .followedBy(new Source("schema.dl", grown), known.newest())
-                .orElseThrow()));
+    growSchema();
     assertThatTheLogRestsFor(15_000);
     restore(backup, "d000-a");
     fleet.settle();
@@ -168,6 +160,46 @@ class RestoredSiteTest {
     assertThat(fleet.answers("t0", missing)).containsExactly(List.of("kept", "d000", HOUR));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestartAfterTheSchemaHasGrownDoesNotMakeABackupOld(boolean hasLeft) {
+    growSchema();
+    fleet.scan("kept", "d000", HOUR, "arrive");
+    fleet.close(hasLeft ? Time.FOR_EVER : HOUR, "d000");
+    fleet.settle();
+    FakeDisk.Copy backup = fleet.member("d000-a").disk().copy();
+    site("d000").forEach(member -> fleet.member(member).crash());
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(15_000);
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+  }
+
+  @Test
+  @KnownBug("the site that had saved a program's state")
+  void andThoughItHasClosedForEverAndSavedAProgramsState() {
+    fleet = new ScriptedFleet(2, 2, 1);
+    fleet.deploy("dwell", ExpiryTest.DWELL);
+    fleet.scan("old", "d000", 1, "arrive");
+    fleet.scan("later", "d001", 50 * HOUR, "arrive");
+    fleet.world.setWallMillis(100 * HOUR);
+    fleet.close(99 * HOUR, "d000", "d001");
+    fleet.close(Time.FOR_EVER, "d000");
+    fleet.settle();
+    FakeDisk.Copy backup = fleet.member("d000-a").disk().copy();
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.world.run(60_000);
+    assertThat(fleet.member("d000-a").node().log().start()).as("facts have expired").isPositive();
+    restore(backup, "d000-a");
+    fleet.settle();
+
+    assertThat(health("d000-a"))
+        .as("the site that had saved a program's state")
+        .isInstanceOf(Health.Serving.class);
+  }
+
   @Test
   void butNotIfAFactCameBetweenThem() {
     FakeDisk.Copy backup = closeAheadAndBackUp();
@@ -201,6 +233,18 @@ class RestoredSiteTest {
     fleet.settle();
 
     assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+  }
+
+  private void growSchema() {
+    String grown =
+        ScriptedFleet.example("../schema").replace(" blinded", "") + ".static extra(a: symbol)\n";
+    var known = new KnownSchema(ScriptedFleet.SCHEMA);
+    fleet.catalog.apply(
+        new Change.ExtendSchema(
+            known
+                .changes()
+                .followedBy(new Source("schema.dl", grown), known.newest())
+                .orElseThrow()));
   }
 
   private void assertThatTheLogRestsFor(long millis) {
