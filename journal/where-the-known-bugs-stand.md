@@ -90,7 +90,6 @@ Others then attacked each fix for about half an hour, and reported 17 more. Most
 The worst were [an old disk that erased a restored site's facts](an-old-disk-erased-a-restored-sites-facts.md), [alerts that a `start` lost after a shorter table](w3-a-start-after-a-shorter-table-lost-alerts.md), [a question that skipped answers](a-question-skipped-answers-after-a-table.md), and three ways in which the Kafka source closed over records.
 **New testers have found new bugs every time, so more are likely.** These leads were not followed up:
 
-- Without TLS, a moved node's old machine may pass for the new one if it is given the new `config/`. A damaged `moves.json` may stop a node from starting.
 - `backup` once gave up connecting after 3 s, on an overloaded machine.
 - A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
 
