@@ -1,0 +1,16 @@
+# The Kafka source believed a leader that had been deposed
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** A partition's leader lost its link to Kafka's controller, and clients could still reach it. Kafka elected another, and a punctual producer moved there. The source read nothing more, closed all the same, and 70 to 107 false final alerts followed, in three runs of four.
+
+**Cause.** Such a broker does not step down. The source asked it alone where the partition ended, and had read that far.
+
+**Fix.** `LeaderLogs` asks every replica who leads, and takes the ends from the leader with the latest epoch. There are no ends while a replica in sync is silent, since it may be the successor. That also finds a partition that the deposed broker has not heard of.
+A consumer stays with such a broker, so after four rounds the source makes a new one, from the true leaders and the last commit. It also warns when Kafka holds its closes up.
+
+A first fix only took the furthest end of all replicas. No scan was closed over, but closes stood still until the broker's link was back, so we replaced it.
+
+**Test.** `LeaderLogsTest`. On three real brokers the tester's script holds, with closes 5 to 6 s behind throughout the cut.
+
+**Cost.** The source calls each broker that has a replica, twice a second.
