@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** After two tables within one window, the first can hand over a row that the last had made final between them. That needs the first table's look-back, so the 422 stays until its waits have ended.
+
+**Tried by a tester.** The case that first showed it is accepted on a real fleet. Generated readers with fixed windows, with and without a time in their rows, lost no row against a model or against the build before. The test fails without the fix.

@@ -11,3 +11,5 @@
 **Tests.** `StartAfterTableTest` has the program, `QuestionsAcrossTablesTest` the question, and `StartAfterManyTablesTest` a row that passes ten tables.
 
 **Cost.** None. Only a plan with predecessors has that name, and no node of an earlier build is given such a plan.
+
+**Tried by a tester.** The build before lost rows of generated readers whose table is an output, and this one lost none. Such programs also gave all their rows after one, two and twelve tables, through a replacement, a lost disk and a kill of every node. The three tests fail without the fix.

@@ -26,3 +26,5 @@ A wait for all the depots that a table of several columns lists keeps a copy for
 **A wrong sentence.** The warning about a gap said that `ask` finds such rows. That holds after a new text, since a question has only one. At a new table `Ask` uses the same `Boundary` and `Handover` as a program, and has the same gap. The warning and the README now say so.
 
 **Tried by a tester.** After 130 tables, the question that was refused took 2.5 s, the deployment 1.4 s and the next table 0.4 s. With two starts among three tables of each relation, 23 shapes of rule gave, as programs and as questions, every row that a program that ran all along gave after that start. They included empty tables, tables that name no real depot, waits for depots from a table, nested negation and recursion, but no fault, retention or new text.
+
+**Tried by a tester.** With the shared copy, after 10 to 25 tables, generated readers gave every row that a model and the build before did. After 130 tables, a question, a new program and a further table each took under 4 s. Such programs also lost no row to a replacement, a lost disk or a kill of every node.

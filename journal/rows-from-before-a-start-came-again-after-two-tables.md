@@ -16,3 +16,7 @@ We did not negate a further copy of the rules for each table. That would cover e
 **Cost.** Each candidate of such a hand-over is looked up in the tables of up to eight periods, and in each pair of them if its window comes from a table. Those tables are kept while the run lasts. A start point has a further part, which only one with predecessors can have. If the guards cannot be planned, the run goes without them.
 
 **What is left.** The row can still come again if tables alone cannot show that it was given: if a rule counts over a window from a table, reads a changed table inside a negation, or joins such a window's rows with other facts in another rule. It can also come from a table more than eight periods back, and where over eight tables [share one copy of the rules](many-tables-barred-a-reader-with-a-start.md). A `@KnownBug` test pins the join.
+
+**Tried by a tester.** About 750 generated readers, after 2 to 25 tables, were held against a model of the tester's own, and about 700 against the build before. No row was lost beyond the known gap, also with blinded columns, a rolling upgrade, a lost disk and a kill of every node.
+At commit f3aad520 the guards could use up the budget for planning, and that had no fallback: a question of six plain rules got 422 after six tables, and so did 7 of 199 readers that look a blinded value up.
+Rows from before the start also still came if the text was replaced within the window, even after one table, and if a negation compares a table's value with a fact's other than as the edge of its window.
