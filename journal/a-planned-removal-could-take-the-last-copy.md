@@ -15,3 +15,5 @@
 **Cost.** A removal of a running node also waits while some other shard has no current twin.
 
 **What remains.** A twin is `current` without the depots that are silent. So the last copy of what a destroyed site had sent can still go with a node that falls silent during its removal, if the other twin's disk is lost too.
+
+**Tried by a tester.** With facts expired and the other twin's disk lost, a node that was paused during its removal was kept, and every alert came. But `current` proved too weak a sign. A twin that had nothing said so, and the last copy was given up, in three cases: while programs kept being added, after an earlier write-off, and while the depots were cut off too.

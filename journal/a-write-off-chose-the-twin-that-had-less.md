@@ -11,3 +11,5 @@
 **Test.** `KeptCheckpointFaultsTest#aMuchLaterWriteOffChoosesTheTwinThatHasMore`.
 
 **Cost.** None.
+
+**Tried by a tester.** Its test fails without the fix, and a reading of the change found no fault. No twin was made to go back to a kept checkpoint on real processes.

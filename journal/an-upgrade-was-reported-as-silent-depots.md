@@ -11,3 +11,5 @@
 **Test.** `OlderBuildsInFleetTest#anyVersionNamesTheOlderNodesIfTooFewSitesCanWitnessIt`.
 
 **Cost.** None.
+
+**Tried by a tester.** Its test fails without the fix. A rolling upgrade from 08e68a77 under load, with kills and pauses, gave every answer, but did not provoke this reply.

@@ -19,3 +19,5 @@
 **Tests.** `SteadyChangesTest`, of which six cases failed before, and a mutant. `moves` with seed 953 then had no finding on real processes.
 
 **Cost.** One early checkpoint at both twins when the critical or the background lane gets its first program.
+
+**Tried by a tester.** On real processes, programs were added, replaced, moved and removed and questions were asked about twice a second, with facts expiring, with a depot on holiday, and after a write-off. A twin's disk was emptied the moment that every node said `whole` after the loss of the other's, or after a move. In twenty such rounds no alert was lost or false, every node was whole within 16 s, and a twin that could reach no copy never said that it was.

@@ -12,3 +12,5 @@ If no site is open either, the voters still wait for none. A depot that has left
 **Test.** `ReplacedFoundersTest#anOldDiskWaitsForTheOpenSitesOnceEveryFoundingOneIsWrittenOff`.
 
 **Cost.** Such a fleet's catalog now waits for half of its open sites, as any other does.
+
+**Tried by a tester.** On real processes the founding site was written off, and the only voter came back on an old disk while the later site was paused. It answered 503 and took no change, and had the confirmed program again once the site ran. The test fails without the fix.

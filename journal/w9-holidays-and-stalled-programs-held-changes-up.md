@@ -65,3 +65,5 @@ The bound on a stalled program was held against the answers of a fleet that did 
 **Cost.** One small key on each tally node, which older builds ignore. If a volume is rolled back with both `data/` and `run/` while its machine runs on, and its witness is not deleted, such a replacement may begin below an answer that the rollback lost.
 
 **What cannot be fixed.** After a restart of the machine, or on an old or empty disk, nothing shows that the log has all that was delivered, and only evaluating the program could. The same holds for a program from before the upgrade. `aSuspendedOneIsReplacedAfterItsMachinesHaveRestarted` pins that.
+
+**Tried by a tester.** On real processes such a suspended program was replaced after one and after two restarts of every tally node: 409 below its last answer, and 200 at it. With old disks that lacked the answer the call got 503, also after a further restart.
