@@ -11,4 +11,4 @@
 **Test.** `StandInMachineTest`, with a mutant.
 
 **Cost.** If the only free node is on the other twin's host, the shard has one twin until the silent one returns or is moved.
-A node goes by the configuration that it started with. So when a node is moved or added to a host that has another tally node, restart that one.
+A node reads its configuration again for this, since a tester of the fix moved a twin to the host of a running node. That part has no test in the repository.

@@ -83,7 +83,7 @@ class PlanningCostTest {
     Schema checked = Language.schema(schema).orElseThrow();
 
     Result<Compiler.Compiled> planned =
-        new CompileBudget()
+        new CompileBudget(3 * CompileBudget.STEPS, () -> {})
             .limit(source, () -> Compiler.compile(checked, source, new Layout.Fleet(1), start));
 
     assertThat(planned.value()).isPresent();

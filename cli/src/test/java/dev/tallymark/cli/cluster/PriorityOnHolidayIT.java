@@ -19,7 +19,7 @@ class PriorityOnHolidayIT {
   void onlyAMoveThatWouldEndTheAnsweringRunIsRefused() throws Exception {
     try (Cluster cluster = Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual")) {
       Node admin = cluster.node("t0").as(cluster.adminToken());
-      for (String name : List.of("moved", "scheduled")) {
+      for (String name : List.of("moved", "scheduled", "raised")) {
         admin.call("PUT", "/v1/programs/" + name, program("missing")).is(201);
       }
       String longer = program("missing").replace("24h", "25h");
@@ -34,9 +34,10 @@ class PriorityOnHolidayIT {
       admin.insist("PUT", "/v1/programs/moved/priority", priority("critical")).is(200);
       admin.call("PUT", "/v1/programs/moved/priority", priority("normal")).is(503);
       admin.call("PUT", "/v1/programs/scheduled/priority", priority("critical")).is(503);
+      admin.call("POST", "/v1/programs/raised/resume?quotas=2", "").is(503);
 
       cluster.node("d000-a").insist("POST", "/v1/close", "{\"through\": " + 2 * DAY + "}").is(200);
-      for (String name : List.of("moved", "scheduled")) {
+      for (String name : List.of("moved", "scheduled", "raised")) {
         try (Subscriber missing = admin.subscribe(name)) {
           assertThat(missing.through(2 * DAY).column("parcel")).containsExactly("Lost");
         }

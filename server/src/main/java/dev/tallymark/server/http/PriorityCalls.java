@@ -122,10 +122,10 @@ final class PriorityCalls {
         .toList();
   }
 
-  private static void requireNoneOff(List<String> depots) {
+  static void requireNoneOff(List<String> depots) {
     if (!depots.isEmpty()) {
       throw Problem.unavailable(
-          "the program would stand still until that lane has read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on. Nothing was changed"
+          "the program would stand still until its new run has read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on. Nothing was changed"
               .formatted(String.join(" and ", depots)));
     }
   }
