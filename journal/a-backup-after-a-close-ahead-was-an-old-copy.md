@@ -46,3 +46,5 @@ A backup is also an old copy if both disks were lost before the catalog had hear
 **Test.** `RestoredSiteTest.aRestartAfterTheSchemaHasGrownDoesNotMakeABackupOld`.
 
 **Cost.** One more key in the store. A store of an earlier build lacks it, so its first session repeats the news once more.
+
+**Tried by a tester.** A retired depot's backup stayed good through a restart after the schema had grown. One that 08e68a77 took of a retired depot was an old copy after the upgrade, if the depot was listed or the schema had grown. A member whose partner was dead refused a backup while it ran, and gave one that restored the site once it was stopped.

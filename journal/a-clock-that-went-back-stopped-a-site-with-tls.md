@@ -16,3 +16,5 @@ A tester of this fix found that such a node still refused its own renewed certif
 **What is left.** A clock that is ahead of the certificates' end still cuts its node off, which now logs an error that names both cures. The node cannot tell that from certificates that have really ended, and to accept those would switch the check off (`aClockThatIsFarAheadChangesNothing`).
 
 **Tried by a tester.** Nodes served with clocks 2, 3 and 20 years back, and renewals and revocations worked under right clocks. Look-alike authorities, a certificate signed by a node, an ended one and one for servers only were refused, also 20 years back. But a node whose clock was back refused its own renewed certificate, so a revocation shut it out until it was restarted.
+
+**Tried by a tester.** After the second fix, a node whose clock was 20 years back took its renewed certificate up without a restart, and the same strangers were refused.

@@ -14,3 +14,5 @@ A listed newcomer did the same with no fault, in a fleet that was founded with a
 **Cost.** A depot that is taken off the list stays manual until `depot clock wall` is run, since that cannot be told from a host that lacks the list. Such a host also does not refuse that command. The entry is of a kind that older builds read.
 
 **Tried by a tester.** A moved node, a new spare and a listed newcomer stayed manual, and so did a delisted depot through an upgrade, a lost disk and a restore, until it was set to `wall`. But a depot that was listed after its clock had once been set to `wall` went on closing by the clock, with a false alert, since the setting in its log outranked the list.
+
+**Tried by a tester.** After the second fix, a depot that was listed after a setting of `wall`, or listed a second time, stayed manual. But the entry that a listed depot writes at its upgrade from 08e68a77 made a complete backup from before it an old copy. That was so if the depot had retired, or had closed ahead and was switched off again before the voters were upgraded.

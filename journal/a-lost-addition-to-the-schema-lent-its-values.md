@@ -23,3 +23,5 @@ That depot then refuses facts with the new column, and suspends each later progr
 No answer is wrong, but nothing cures the depot (`aDepotWithTheLostAdditionServesTheLaterOne`). A cure would have to rewrite its log.
 
 **Tried by a tester.** The first case now gets 503 or 409, two lost additions could be made again in turn, and 28 additions through a rolling upgrade, lost disks, a restore and a rebuilt catalog raised no false dispute. In the case that is left, one more addition made the depot take the catalog's schema: its own facts then showed the weight as a fee, and after an expiry and the loss of each member's disk in turn, so did a final answer. A retired depot was not asked even while it was up, so programs over the next new column were suspended.
+
+**Tried by a tester.** After the second fix, those three cases held. A depot that was two revisions behind the catalog's account kept its weights through the loss of each member's disk, no node halted, and `missing` went on, also as a new program and as a question. Later programs that stream the grown relation, or read a stream or a static relation that was added since, were suspended.

@@ -12,3 +12,5 @@
 
 **Cost.** If the only free node is on the other twin's host, the shard has one twin until the silent one returns or is moved.
 A node goes by the configuration that it started with. So when a node is moved or added to a host that has another tally node, restart that one.
+
+**Tried by a tester.** The first case now holds, and a node still stood in for a silent twin on its own host. When a twin was moved to the host of an idle node that was not restarted, that node stood in for the other twin, and both were on one host. The output of `move-node` did not ask for that restart.

@@ -22,7 +22,11 @@ No fact was lost, no answer was false or missing, and nothing left a depot that 
 | A hand-over from a version that had ended before the row arose | it counts for nothing |
 
 The only demand that is dropped is that for the rows which are now forbidden. `test_starts.py` has nine tests of records that are written by hand, true and forged. Six fail with the check as it was. The self-test runs them first.
-Nobody else has read these changes yet.
+
+**A second reader found the check as strict as before**, and stricter where the table says so. Each change narrows the rows that may come or widens those that are owed, but for the one demand that is dropped.
+Both forms of the check also judged 16,816 records of one parcel, drawn from 2,500 cases with two to five tables, a start, and sometimes a question or `handover=false`. No row passed that had been a finding, and 266 rows and 11 silences became findings.
+Thirteen silences that had been findings now pass, and in each the row is now forbidden under every version. Each case still had an outcome that passes.
+By reading, in a run with an older build such a row is not owed, and may still be allowed as one from before the start.
 
 Two scenarios are new.
 
