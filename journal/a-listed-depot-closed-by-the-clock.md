@@ -9,10 +9,12 @@ A listed newcomer did the same with no fault, in a fleet that was founded with a
 
 **Fix.** A listed owner puts a manual setting in its log, if that has none. So the setting holds for every later owner, and is in backups. If the log's setting is the wall clock, a listed owner now ends that too, which a tester of this fix found missing. A node now knows outright whether it is listed.
 
-A second tester found that the new entry made an upgrade spoil the last backup of a listed depot that had left or was resting. One that has left now writes none, and one that rests writes it before its next fact or close.
+A second tester found that the new entry made an upgrade spoil the last backup of a listed depot that had left or was resting. One that has left now writes none, and one that rests writes it before its next fact or close. Nor does one that has left write the schema, which an upgrade made it do again (`SchemaGrowthTest`).
 
 **Tests.** `ClockSettingTest`: `aListedDepotStaysManualOnHostsThatLackTheList`, `aListingEndsAnEarlierSettingOfTheWallClock` and `aListedNewcomerStaysManualInAFleetThatHasLeftItsManualClock`. Each has a mutant.
 
 **Cost.** A depot that is taken off the list stays manual until `depot clock wall` is run, since that cannot be told from a host that lacks the list. Such a host also does not refuse that command. The entry is of a kind that older builds read.
 
 **Tried by a tester.** A moved node, a new spare and a listed newcomer stayed manual, and so did a delisted depot through an upgrade, a lost disk and a restore, until it was set to `wall`. But a depot that was listed after its clock had once been set to `wall` went on closing by the clock, with a false alert, since the setting in its log outranked the list.
+
+**Tried by a tester.** After the second fix, a depot that was listed after a setting of `wall`, or listed a second time, stayed manual. But the entry that a listed depot writes at its upgrade from 08e68a77 made a complete backup from before it an old copy. That was so if the depot had retired, or had closed ahead and was switched off again before the voters were upgraded.

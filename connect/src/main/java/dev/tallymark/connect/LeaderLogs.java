@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
@@ -86,6 +88,9 @@ final class LeaderLogs {
 
   private final Brokers brokers;
 
+  /** The brokers that did not reply when they were last asked. */
+  private final Set<Integer> silent = new HashSet<>();
+
   /** When each deposed leader that still goes on was first seen, by the steady clock. */
   private final Map<PartitionEpoch, Long> deposedSince = new HashMap<>();
 
@@ -131,13 +136,22 @@ final class LeaderLogs {
         topics.stream()
             .collect(Collectors.toMap(TopicDescription::name, TopicDescription::topicId));
     var toAsk = new ArrayDeque<Node>();
-    topics.forEach(topic -> topic.partitions().forEach(one -> toAsk.addAll(one.replicas())));
+    topics.stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .flatMap(one -> one.replicas().stream())
+        .sorted(Comparator.comparing(one -> silent.contains(one.id())))
+        .forEach(toAsk::add);
     var asked = new HashSet<Integer>();
     var replied = new HashSet<Integer>();
     var views = new HashMap<TopicPartition, View>();
     var claims = new ArrayList<View>();
     while (toAsk.poll() instanceof Node broker) {
-      if (!broker.isEmpty() && asked.add(broker.id())) {
+      // Each call to a silent broker takes seconds, so it is left alone until it is in sync again.
+      boolean isLeftAlone =
+          silent.contains(broker.id())
+              && !views.isEmpty()
+              && views.values().stream().noneMatch(view -> view.inSync().contains(broker.id()));
+      if (!broker.isEmpty() && !isLeftAlone && asked.add(broker.id())) {
         try {
           for (View view : viewsAt(broker, ids)) {
             if (view.state.leaderId.equals(Optional.of(broker.id()))) {
@@ -151,8 +165,9 @@ final class LeaderLogs {
             }
           }
           replied.add(broker.id());
+          silent.remove(broker.id());
         } catch (NetworkException _) {
-          // That matters only if it is in sync.
+          silent.add(broker.id());
         }
       }
     }

@@ -41,6 +41,7 @@ class LeaderLogsTest {
   private final Belief deposed = new Belief(1, 0, 4, List.of(0, 1, 2), 50);
   private final Map<Integer, Belief> reachable = new HashMap<>(Map.of(0, deposed));
   private final LeaderLogs logs = new LeaderLogs(this::ask);
+  private int unanswered;
 
   @Test
   void theEndIsThatOfTheLatestLeader() throws Exception {
@@ -81,6 +82,18 @@ class LeaderLogsTest {
         .isFalse();
   }
 
+  @Test
+  void aSilentReplicaIsLeftAloneUntilItIsInSyncAgain() throws Exception {
+    var shrunk = new Belief(1, 0, 4, List.of(0, 1), 50);
+    reachable.putAll(Map.of(0, shrunk, 1, shrunk));
+    var _ = ends();
+    var _ = ends();
+    assertThat(unanswered).isOne();
+
+    reachable.putAll(Map.of(0, deposed, 1, deposed, 2, new Belief(1, 2, 5, List.of(1, 2), 200)));
+    assertThat(ends().values()).extracting(LeaderLogs.End::written).containsExactly(200L);
+  }
+
   private Map<TopicPartition, LeaderLogs.End> ends() throws InterruptedException {
     var asItKnowsIt = new TopicPartitionInfo(0, ALL.getFirst(), ALL, ALL);
     return logs.ends(
@@ -89,6 +102,7 @@ class LeaderLogsTest {
 
   private AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) {
     if (!(reachable.get(broker.id()) instanceof Belief belief)) {
+      unanswered++;
       throw new NetworkException("no reply");
     }
     var offsets = new ListOffsetsTopicResponse().setName("scans");

@@ -129,13 +129,15 @@ final class Owner {
     catalogChanged();
   }
 
+  private boolean hasLeft() {
+    List<Mark> marks = log.prefix(log.length()).marks();
+    return !marks.isEmpty() && marks.stream().allMatch(mark -> mark.through() == Time.FOR_EVER);
+  }
+
   /** A depot that rests or has left adds nothing needless, so that its last backup stays good. */
   private void followListing() {
     Entry.ClockSetting present = clockSetting(log, genesis);
-    List<Mark> marks = log.prefix(log.length()).marks();
-    boolean hasLeft =
-        !marks.isEmpty() && marks.stream().allMatch(mark -> mark.through() == Time.FOR_EVER);
-    if (hasLeft) {
+    if (hasLeft()) {
       return;
     }
     if (present.allowanceMillis().isPresent()) {
@@ -351,14 +353,15 @@ final class Owner {
   }
 
   /**
-   * A depot that rests records it only before its next fact or close. So does one whose log has it
-   * already, so that a restart does not make its backups old.
+   * A depot that rests or has left records it only before its next fact or close. So does one whose
+   * log has it already, so that a restart does not make its backups old.
    */
   private void recordSchemaUnlessResting() {
     boolean isInLog =
         recordedEarlier >= streams.known().changes().revision()
             && streams.known().disputed().isEmpty();
-    if (!pause.isResting() && !isInLog) {
+    boolean isNew = streams.known().changes().revision() > recordedRevision;
+    if (!pause.isResting() && !isInLog && isNew && !hasLeft()) {
       recordSchema();
     }
   }
