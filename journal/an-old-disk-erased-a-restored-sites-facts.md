@@ -43,3 +43,20 @@ A spare that held the only copy of facts which both members had lost overwrote t
 
 **What no rule can do.** If both copies have acknowledged facts, one log cannot hold both, since each has its own closes. The loser's facts must be salvaged.
 The terms still decide if no twin has seen the live copy's entries, and it has recorded no commit beyond the parting, which takes up to 2 s after its first. Its facts are then set aside too (`factsThatLoseToSuchASnapshotAreSetAside`).
+
+## A copy that had expired past the live log
+
+**How it showed.** A fleet with a retention was restored whole, and took 100 facts. A backup from the abandoned time, whose log began beyond the end of the live one, was then put into one member. The live partner gave its log up for that one, and every health said 200.
+A spare that had restarted also set acknowledged facts aside with no warning.
+
+**Found by** a tester of the fix above, on real processes.
+
+**The cause.** A log is taken to pass through every point that it has expired, so that copy seemed to go further, and no twin could refute it. The spare's first commit after its start lowered its record of the last one.
+
+**The fix.** Such a copy is doubted if only it is marked as restored, if the shorter has the later term, or if the shorter has committed a later time than all that the other has expired (`Extent`). The site then waits for every twin. If none refutes the shorter copy, neither is touched, and the owner's health says to take away the disk that was put back. The record of the last commit only rises, unless the log is cut.
+
+**The tests.** `norDoesACopyThatHasExpiredPastTheEndOfTheLiveLog` and the two cases beside it, with two mutants.
+
+**What it cost.** Such a site stops until the operator empties that member's disk and restarts its nodes. A log cannot go back behind its own start, and a running node remembers how far any other said it had committed. `State` has three more numbers.
+
+**What is left.** If none of the three signs shows, the two copies look just like a live log and an old disk. The shorter then gives way, and its facts are set aside. That takes a snapshot with no mark, with the later term, that has expired every time that the live log has reached.

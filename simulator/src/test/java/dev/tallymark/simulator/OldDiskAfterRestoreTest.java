@@ -10,6 +10,7 @@ import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.ArrayList;
@@ -146,6 +147,75 @@ class OldDiskAfterRestoreTest {
     assertThat(parcelsSetAsideAt("d000-c")).isEmpty();
   }
 
+  @Test
+  void aSpareThatHasRestartedStillKnowsThatThoseWereAcknowledged() {
+    fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
+    fleet.startDepotNode("d000-c");
+    fleet.settle();
+    rollBackPastAnEntry("d000-a", 5_000);
+    fleet.member("d000-c").crash();
+    fleet.member("d000-c").start();
+    fleet.settle();
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.settle();
+
+    assertThat(parcelsSetAsideAt("d000-c")).containsExactly("unseen");
+    assertThat(fleet.member("d000-c").node().warning()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, false", "d000-b, false", "d000-a, true", "d000-b, true"})
+  void norDoesACopyThatHasExpiredPastTheEndOfTheLiveLog(String node, boolean asBackup) {
+    FakeDisk.Copy image = backUpAndRestart();
+    var catalog = fleet.catalog.fleet();
+    FakeDisk.Copy old = goOnAndExpire(node);
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).wipe());
+    site("d000").forEach(member -> fleet.member(member).restore(image));
+    fleet.catalog.loseChangesSince(catalog);
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    fleet.scan("late", "d000", 60 * HOUR, "arrive");
+    fleet.settle();
+
+    fleet.member(node).restore(asBackup ? asRestored(old) : old);
+    fleet.member(node).start();
+    fleet.world.run(10_000);
+    assertThat(fleet.member("d000-a").node().health()).asString().contains("expired past the end");
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.member(node).wipe();
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    fleet.close(90 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).contains(List.of("late", "d000", 60 * HOUR));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, d000-b", "d000-b, d000-a"})
+  void butSuchABackupReplacesAnOldDiskThatTheTwinsRefute(String old, String restored) {
+    FakeDisk.Copy image = backUpAndRestart();
+    fleet.member(restored).restore(asRestored(goOnAndExpire(restored)));
+    fleet.member(old).restore(image);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(10_000);
+
+    assertThat(fleet.member("d000-a").node().health()).isEqualTo(new Health.Serving());
+  }
+
+  private FakeDisk.Copy goOnAndExpire(String node) {
+    fleet.world.setWallMillis(100 * HOUR);
+    for (int hour = 2; hour < 12; hour++) {
+      fleet.scan("P" + hour, "d000", hour * HOUR, "delivered");
+      fleet.close(hour * HOUR, "d000");
+    }
+    fleet.close(50 * HOUR, "d000");
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.world.run(60_000);
+    assertThat(fleet.member(node).node().log().start()).isGreaterThan(10);
+    return fleet.member(node).disk().copy();
+  }
+
   private List<Object> parcelsSetAsideAt(String node) {
     var parcels = new ArrayList<Object>();
     new Log(FakeDisk.viewOf(fleet.member(node).disk().copy()), new Streams(ScriptedFleet.SCHEMA))
@@ -230,6 +300,11 @@ class OldDiskAfterRestoreTest {
   @Test
   void aCommitOutweighsALaterTerm() {
     norIfNoTwinHasSeenEitherEnd("d000-b", false);
+  }
+
+  @Test
+  void anExpiredCopyIsNotBelievedToGoFurther() {
+    norDoesACopyThatHasExpiredPastTheEndOfTheLiveLog("d000-b", true);
   }
 
   @Test

@@ -42,6 +42,7 @@ final class Follow extends Session {
             hello.end().filter(self::lacks).isPresent()
                 && hello.lastCommit().filter(self::lacks).isPresent(),
             self.inStepAt(),
+            Extent.of(self.log, hello.end().filter(self::lacks).isPresent()),
             self.log.lastCommit());
   }
 

@@ -157,6 +157,9 @@ public final class Member {
               ? "its members' logs end differently, and it waits for the catalog and the tally nodes %s to tell which is the live one"
               : "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing";
       return Optional.of(wait.formatted(restoreCheck().get().awaited()));
+    } else if (Reconcile.OUT_OF_REACH.equals(lost)) {
+      return Optional.of(
+          lost + "; take away the disk that was put back, and then restart every node of the site");
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");

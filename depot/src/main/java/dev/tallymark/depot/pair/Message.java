@@ -71,6 +71,7 @@ sealed interface Message {
       boolean goesFurther,
       boolean lacksLastCommit,
       long inStepAt,
+      Extent extent,
       Optional<Point> lastCommit)
       implements Message {}
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Reconcile extends Session {
   static final String NO_LOG = "neither member has the depot's log";
 
+  static final String OUT_OF_REACH =
+      "one member's log has expired past the end of the other's, which the tally nodes bear out and which may be the live one";
+
   /** A new site must be able to start while a spare is down. */
   private static final long SPARE_PATIENCE_MILLIS = 2_000;
 
@@ -115,6 +118,14 @@ final class Reconcile extends Session {
     OptionalLong registered = self.site().log();
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
+    if (mayHaveExpiredOnAnotherHistory(mine, theirs, state)) {
+      if (self.hasAskedTwinsAbout(theirs.end())) {
+        listener.lost(OUT_OF_REACH);
+      } else {
+        askTwins(theirs.end(), true);
+      }
+      return;
+    }
     boolean parted = haveParted(mine, theirs, state);
     if (parted && needsWordOfTwins(state)) {
       askTwins(theirs.end(), wouldLoseACommit(mine, theirs, state));
@@ -204,6 +215,27 @@ final class Reconcile extends Session {
     return self.oldCopies.lacking().isPresent()
         || mine.end().position() < peers.committed()
         || (self.isRestored() && self.isBorneOut() && state.lacking().isEmpty());
+  }
+
+  /**
+   * A copy that has expired past the other's end seems to have all of it, since no digest is left
+   * to compare. If anything speaks against that, the shorter gives way only once it is refuted.
+   */
+  private boolean mayHaveExpiredOnAnotherHistory(Claim mine, Claim theirs, Message.State state) {
+    if (!areWholeCopies(mine, theirs)) {
+      return false;
+    }
+    if (theirs.end().position() < self.log.start()) {
+      return state.lacking().isEmpty()
+          && (state.extent().newestCommitted() > self.log.base().newest()
+              || theirs.synced() > mine.synced()
+              || (self.isRestored() && !state.restored()));
+    }
+    return mine.end().position() < state.extent().start()
+        && self.oldCopies.lacking().isEmpty()
+        && (self.log.newestCommitted() > state.extent().newestExpired()
+            || mine.synced() > theirs.synced()
+            || (state.restored() && !self.isRestored()));
   }
 
   /** Whether each of two whole copies has entries that the other lacks. */

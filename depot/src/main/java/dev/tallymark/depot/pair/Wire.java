@@ -35,6 +35,7 @@ final class Wire {
         point(m.lacking(), out);
         out.flag(m.restored()).flag(m.justStarted()).flag(m.goesFurther());
         out.flag(m.lacksLastCommit()).signed(m.inStepAt());
+        m.extent().write(out);
         m.lastCommit().ifPresent(commit -> commit.write(out));
       }
       case Message.Want m -> m.from().write(out.octet(13).fixed(m.log()).flag(m.entries()));
@@ -105,6 +106,7 @@ final class Wire {
               in.hasMore() && in.flag(),
               in.hasMore() && in.flag(),
               in.hasMore() ? in.signed() : 0,
+              in.hasMore() ? Extent.read(in) : Extent.UNKNOWN,
               pointIfAny(in));
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
