@@ -48,3 +48,5 @@ A backup is also an old copy if both disks were lost before the catalog had hear
 **Cost.** One more key in the store. A store of an earlier build lacks it, so its first session repeats the news once more.
 
 **Tried by a tester.** A retired depot's backup stayed good through a restart after the schema had grown. One that 08e68a77 took of a retired depot was an old copy after the upgrade, if the depot was listed or the schema had grown. A member whose partner was dead refused a backup while it ran, and gave one that restored the site once it was stopped.
+
+**Tried by a tester.** On real processes a resting site had its clock set twice after its backup, and was then restored into each member in turn, also beside a depot and a tally node of the earlier build. It took the entries from the catalog, served, and answers went on. So did a retired site that had restarted since its backup.

@@ -87,3 +87,5 @@ Waiting for every spare would mend the case of one that is down, but no new site
 **Cost.** To begin a fleet again on purpose with the same `config/`, delete `run/*.witness` with the data.
 
 **What is impossible.** If the witnesses are lost too, each byte that the members can read, and each message that they get, is the same as at a new site whose spare is down. That site must start, so this one does.
+
+**Tried by a tester.** On real processes a fleet was founded again in the same directory after all of it was deleted, after only its configuration and data were, and after only its data and witnesses were. Each time the site began an empty log and served. Only the tests above cover a site that has nothing left but a witness.

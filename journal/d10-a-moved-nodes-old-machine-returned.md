@@ -35,3 +35,5 @@ And a node did not start if it could not read the `moves.json` in its data direc
 **Test.** `MoveFilesTest`.
 
 **Cost.** None measured. A damaged `config/moves.json` still stops a node, with a message that names it, since the node could be either machine. Copy it again.
+
+**Tried by a tester.** On real processes a moved member's old machine got the new configuration and answered 503, while the new one served. The fleet started with four kinds of damaged `moves.json` in every data directory. A move back to the first machine worked, and so did a new address for the same machine, even after a start before `up`.

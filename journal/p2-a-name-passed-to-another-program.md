@@ -85,6 +85,8 @@ We looked again for a rule that makes names wait only until every site has heard
 
 **The cost.** Each sync writes 16 more bytes, to memory. A node in a new container, or with no `/dev/shm` to write to, counts as one whose machine has restarted. A machine that is rolled back with its memory, as a virtual one can be, cannot be told from one that was paused.
 
+**Tried by a tester.** On real processes under load, one member's data and witness were written back in place many times, with and without the entry in shared memory, and no fact was lost. A fleet that was founded again in the same directory was not taken for a restored one. A tally node's rollback was not tried again.
+
 ## Why P5 cannot be kept whole
 
 P5 says that running programs go on without a quorum. A new subscriber at a node that is cut off is refused all the same. Take two fleets in which that node hears nothing from the same moment on.
