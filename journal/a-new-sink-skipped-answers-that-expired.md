@@ -17,3 +17,5 @@
 **Tried by a tester.** A sink that was killed before its first `progress` now stops when it finds its answers expired, whether or not any had expired at first. Ten new sinks and ten Python subscribers ran beside steady expiry at three nodes, and none stopped.
 
 **A kill in the first seconds.** By reading, a sink still wrote its file only after its first event, and after up to 3 s of waiting for a silent node. Killed before that, it took itself for new again. It now writes the file at the first reply of any node, and before it sends any answer, and syncs the directory. Two more cases of `SinksTest` failed without that. If it is killed before a node that had let more expire has replied, its restart stops needlessly.
+
+**Tried by a tester.** With the file written at the first reply, a sink that was killed while its receiver was down stopped at its restart, since answers had expired. None of ten new sinks stopped without cause while answers expired all the time.

@@ -23,3 +23,5 @@ Otherwise it goes on at the other nodes for up to 10 s, and then `export` exits 
 The tests are `AnswerSummaryTest` and two cases of `NodeThatIsBehindIT`, of which one was a known bug. After a lost node, a reading may now wait up to 10 s for progress. It warns needlessly if progress stands still and the other nodes got later answers before the lost one's last, or are of an earlier build. A reading that begins at a node of 08e68a77 has no such check, since its pages have none of these members.
 
 **Tried by a tester.** With the second fix, the case of 11,000 of 12,000 answers was run again on separate processes: `export` exited with 5, and Python warned. The case with a paused third node was not run again.
+
+**Tried by a tester.** With the summaries, `export` and Python's `answers` gave all of 25,000 answers, and no false warning, when a priority, a replacement, a table, a restart or the loss of their node came after the first page. So they did at nodes of commit 08e68a77.

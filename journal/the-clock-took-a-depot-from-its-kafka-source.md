@@ -11,3 +11,5 @@
 **The test.** `KafkaRestoreIT`, whose depot is not listed.
 
 **What it cost.** The note outlives its source. The operator clears it by starting the source with `--closes none`, or with the call that the refusal gives. A source of an earlier build makes no note, and a node of an earlier build heeds none.
+
+**Tried by a tester.** The first case holds, also after a restore with the source down, and the other depots are still handed over. A second source of the same depot with `--closes none` and the same group clears the note, though, so each should have its own group.

@@ -16,3 +16,5 @@
 
 **The commits of earlier builds** were still believed, which we found by reading. Nothing in them or at the depot says whose they are, and to stop at them would stop every upgrade. So the source now reads again all that Kafka has before such a commit, and the depot knows the facts that it has. A record of that stretch which the depot refuses is passed over with a warning, since the earlier build had set it aside or it has expired. Each commit says where the stretch ends, so a restart goes on in the same way. The test is `KafkaLossIT.norDoesItBelieveTheOffsetsOfAnEarlierBuild`.
 It costs one reading of the topics at an upgrade, during which the source does not close. A reset of the offsets to where they are avoids that. Records that an operator had skipped on purpose are read too. If the commit was another fleet's and Kafka has deleted records before it, the source cannot know that they are lost, and only warns of where it begins.
+
+**Tried by a tester.** After the change that reads unsigned commits again, a source of commit 08e68a77 was joined by a new one, replaced, given a new partition, restarted with its depot and rolled back. The depot had each record once at every step, and closed.
