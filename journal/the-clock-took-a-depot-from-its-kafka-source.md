@@ -13,3 +13,5 @@
 **What it cost.** The note outlives its source. The operator clears it by starting the source with `--closes none`, or with the call that the refusal gives. A source of an earlier build makes no note, and a node of an earlier build heeds none.
 
 **Tried by a tester.** The first case holds, also after a restore with the source down, and the other depots are still handed over. A second source of the same depot with `--closes none` and the same group clears the note, though, so each should have its own group.
+
+A tester of this fix found that a second source of the same group, with other topics and `--closes none`, cleared the note. The note now holds a digest of the topics, and only a source of those clears it (`KafkaRestoreIT`).

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,11 +46,15 @@ final class DepotWitness {
     return insist(() -> depot.sourceId(nameOf(topic)));
   }
 
-  /** While the depot has this note, it refuses to close by its own clock. */
-  void noteWhetherItCloses(boolean closes) throws InterruptedException {
+  /**
+   * While the depot has this note, it refuses to close by its own clock. A source of other topics
+   * may have the same group, and leaves the note alone.
+   */
+  void noteWhetherItCloses(boolean closes, Set<String> topics) throws InterruptedException {
+    String own = Integer.toHexString(String.join(",", new TreeSet<>(topics)).hashCode());
     if (closes) {
-      write(CLOSES, "yes");
-    } else if (read(CLOSES).isPresent()) {
+      write(CLOSES, own);
+    } else if (read(CLOSES).equals(Optional.of(own))) {
       write(CLOSES, "");
       written.remove(CLOSES);
     }

@@ -118,7 +118,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     }
     String reader = Objects.requireNonNullElse(group, "tallymark-" + depot);
     var witness = new DepotWitness(client, reader);
-    witness.noteWhetherItCloses(closes != KafkaSource.Closes.NONE);
+    witness.noteWhetherItCloses(closes != KafkaSource.Closes.NONE, streams.keySet());
     if (closes != KafkaSource.Closes.NONE) {
       // The depot may have been handed to its clock just before it had the note.
       checkNode(Delivery.insist(client::schema));

@@ -60,6 +60,12 @@ class KafkaRestoreIT {
 
       // The depot is not listed as manual, but it knows that a source closes it.
       running.close();
+      long committed = site.broker.committed("running");
+      try (Connector other =
+          site.start(
+              "kafka-source --depot d000 --topic restarted=scan --closes none --group running")) {
+        Site.eventually(other, "its commit", () -> site.broker.committed("running") > committed);
+      }
       Node depot = members.getFirst().as(site.cluster.adminToken());
       String wall = "{\"mode\": \"wall\"}";
       assertThat(depot.insist("PUT", "/v1/clock", wall).is(409).text()).contains("running//closes");
