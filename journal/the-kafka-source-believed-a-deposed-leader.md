@@ -9,7 +9,7 @@
 **Fix.** `LeaderLogs` asks every replica who leads, and takes the ends from the leader with the latest epoch. There are no ends while a replica in sync is silent, since it may be the successor. That also finds a partition that the deposed broker has not heard of.
 A consumer stays with such a broker, so after four rounds the source makes a new one, from the true leaders and the last commit. It also warns when Kafka holds its closes up.
 
-A tester of this fix found that closes then overtook 25 s of scans whose producer was still waiting at the deposed leader. So for 35 s from the first sight of one, Kafka counts as being in trouble. The same tester found that a silent replica which was out of sync stopped all closes, since each call to it took 5 s. It is now left alone until it is in sync again.
+A tester of this fix found that closes then overtook 25 s of scans whose producer was still waiting at the deposed leader. So for 35 s from the first sight of one, Kafka counts as being in trouble. The last leader is asked at its last address, since the other brokers no longer name it. The same tester found that a silent replica which was out of sync stopped all closes, since each call to it took 5 s. It is now left alone until it is in sync again.
 
 A first fix only took the furthest end of all replicas. No scan was closed over, but closes stood still until the broker's link was back, so we replaced it.
 

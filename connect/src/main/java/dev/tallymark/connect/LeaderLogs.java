@@ -91,6 +91,9 @@ final class LeaderLogs {
   /** The brokers that did not reply when they were last asked. */
   private final Set<Integer> silent = new HashSet<>();
 
+  /** Those that led when they were last asked. Other brokers do not name one that is deposed. */
+  private final Map<Integer, Node> claimants = new HashMap<>();
+
   /** When each deposed leader that still goes on was first seen, by the steady clock. */
   private final Map<PartitionEpoch, Long> deposedSince = new HashMap<>();
 
@@ -141,6 +144,7 @@ final class LeaderLogs {
         .flatMap(one -> one.replicas().stream())
         .sorted(Comparator.comparing(one -> silent.contains(one.id())))
         .forEach(toAsk::add);
+    toAsk.addAll(claimants.values());
     var asked = new HashSet<Integer>();
     var replied = new HashSet<Integer>();
     var views = new HashMap<TopicPartition, View>();
@@ -152,10 +156,12 @@ final class LeaderLogs {
               && !views.isEmpty()
               && views.values().stream().noneMatch(view -> view.inSync().contains(broker.id()));
       if (!broker.isEmpty() && !isLeftAlone && asked.add(broker.id())) {
+        claimants.remove(broker.id());
         try {
           for (View view : viewsAt(broker, ids)) {
             if (view.state.leaderId.equals(Optional.of(broker.id()))) {
               claims.add(view);
+              claimants.put(broker.id(), broker);
             }
             if (view.equals(views.merge(view.state.topicPartition, view, View::orLater))) {
               view.state.replicaIds.stream()

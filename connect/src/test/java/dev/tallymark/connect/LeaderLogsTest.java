@@ -43,6 +43,9 @@ class LeaderLogsTest {
   private final LeaderLogs logs = new LeaderLogs(this::ask);
   private int unanswered;
 
+  /** The brokers that Kafka gives an address for. It gives none for one that is fenced. */
+  private List<Node> named = ALL;
+
   @Test
   void theEndIsThatOfTheLatestLeader() throws Exception {
     reachable.put(1, deposed);
@@ -75,7 +78,10 @@ class LeaderLogsTest {
     assertThat(logs.mayHoldProducersUp(System.nanoTime())).isFalse();
 
     reachable.put(2, new Belief(1, 2, 5, List.of(1, 2), 200));
+    reachable.put(1, new Belief(1, 2, 5, List.of(1, 2), 200));
+    named = ALL.subList(1, 3);
     long before = System.nanoTime();
+    var _ = ends();
     var _ = ends();
     assertThat(logs.mayHoldProducersUp(before + Duration.ofSeconds(30).toNanos())).isTrue();
     assertThat(logs.mayHoldProducersUp(System.nanoTime() + Duration.ofSeconds(40).toNanos()))
@@ -95,7 +101,7 @@ class LeaderLogsTest {
   }
 
   private Map<TopicPartition, LeaderLogs.End> ends() throws InterruptedException {
-    var asItKnowsIt = new TopicPartitionInfo(0, ALL.getFirst(), ALL, ALL);
+    var asItKnowsIt = new TopicPartitionInfo(0, named.getFirst(), named, named);
     return logs.ends(
         List.of(new TopicDescription("scans", false, List.of(asItKnowsIt), Set.of(), TOPIC)));
   }
@@ -123,6 +129,6 @@ class LeaderLogsTest {
     }
     return request instanceof ListOffsetsRequest.Builder
         ? new ListOffsetsResponse(new ListOffsetsResponseData().setTopics(List.of(offsets)))
-        : MetadataResponse.prepareResponse(true, 0, ALL, "cluster", 0, List.of(topic), 0);
+        : MetadataResponse.prepareResponse(true, 0, named, "cluster", 0, List.of(topic), 0);
   }
 }
