@@ -61,4 +61,4 @@ A spare that had restarted also set acknowledged facts aside with no warning.
 
 **What is left.** If none of the three signs shows, the two copies look just like a live log and an old disk. The shorter then gives way, and its facts are set aside. That takes a snapshot with no mark, with the later term, that has expired every time that the live log has reached.
 
-**Tried by a tester.** On real processes under load, 194 kills, pauses and single empty or old disks, some with the tally nodes down or a member of the earlier build, and 29 power cuts or full disks lost no fact, and all healed unaided. With a retention the fix did not hold: a backup from the abandoned time whose start had expired past the live log's end passed for the longer copy, and 100 of 100 acknowledged facts left the audit in both runs. And a spare that had restarted lowered its recorded commit, so it set 50 acknowledged facts aside with no warning.
+**Tried by a tester.** On real processes under load, 194 kills, pauses and single empty or old disks, some with the tally nodes down or a member of the earlier build, and 29 power cuts or full disks lost no fact, and all healed unaided. That was before the last fix, whose two cases were then run again: the site stopped with 503 and cut nothing off the live log, and the spare warned. Twelve more empty or old disks under a retention healed unaided; the operator's way out of the stop was not tried.
