@@ -21,3 +21,5 @@ The other three get 503 and change nothing, if the run that would be left owes f
 **Tried by a tester.** On real processes the four cases now hold. So do a move to a third lane, a round trip through it, and a resume, a table or a replacement after a move, also with every tally node restarted. But `resume?quotas=2` of a running program that had not been moved got 200, and stopped it until the depot was back.
 
 **A relative,** which a tester of this fix found: `resume?quotas=N` of a program that was running stopped it in the same way. It now gets the same 503 (`PriorityOnHolidayIT`). A suspended program is resumed as before.
+
+**Another,** which `PriorityOnHolidayIT` found when it ran slowly: a program with no `progress` yet left its old lane once the new one had caught up with the depots that replied. Once any depot has closed ahead, it now keeps both until it has some (`MovedOnHolidayTest`, with a mutant).

@@ -6,12 +6,12 @@
 
 **Cause.** The fleet cannot tell a node that is destroyed from one that is cut off, so it takes a removal for the operator's word that a silent node is lost. But this operator had said nothing of the kind.
 
-**Fix.** If the node replied when the command began, it is released and removed only once every shard has a `current` twin on another node. For a shard that it ran, that other node must be `whole` too: a tester of the first fix lost the last copy in three ways, since a twin with nothing is `current` while the depots are silent or refuse it. The command says what it waits for. To give the node up, run it again while the node does not reply.
+**Fix.** If the node replied when the command began, it is released and removed only once every shard has a `current` twin on another node. That other node must be `whole` too, for every shard, since a stand-in may have taken this one's place before the command began, as a second tester showed. And a tester of the first fix lost the last copy in three ways, since a twin with nothing is `current` while the depots are silent or refuse it. The command says what it waits for. To give the node up, run it again while the node does not reply.
 
 **Why the fleet itself does not refuse.** If both twins are destroyed, their stand-ins wait until every tally node has said that it has no copy, and only the removal ends that wait. Nor can the fleet ask for a twin that is `whole`, since none becomes so while a site is destroyed.
 
 **Test.** `RemovalOfLastCopyIT`.
 
-**Cost.** A removal of a running node also waits while some other shard has no current twin, and while the nodes that are to keep its shards are not whole, as while a site is silent.
+**Cost.** A removal of a running node waits while any shard has no twin on another node that is whole, as may be while a site is silent.
 
 **Tried by a tester.** With facts expired and the other twin's disk lost, a node that was paused during its removal was kept, and every alert came. But `current` proved too weak a sign. A twin that had nothing said so, and the last copy was given up, in three cases: while programs kept being added, after an earlier write-off, and while the depots were cut off too. That is what the demand for `whole` mends.

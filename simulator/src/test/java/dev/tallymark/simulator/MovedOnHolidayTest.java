@@ -51,6 +51,22 @@ class MovedOnHolidayTest {
     expectItGoesOn();
   }
 
+  @Test
+  void norDoesItEndBeforeTheProgramHasHadAnyProgress() {
+    var young = new ScriptedFleet(2, 1, 1);
+    var author = new Reviser(young, "t0");
+    Deployment missing = author.deploy("missing", MISSING);
+    young.scan("lost", "d001", HOUR, "arrive");
+    young.closeAhead(900 * HOUR, "d001");
+    ScriptedFleet.site("d001").forEach(node -> young.member(node).crash());
+    young.catalog.apply(new Change.SetPriority(missing.id(), Lane.CRITICAL));
+    young.world.run(30_000);
+    young.close(100 * HOUR, "d000");
+    young.settle();
+
+    assertThat(author.rowsAt("t0", missing)).containsExactly("lost v1");
+  }
+
   private void expectItGoesOn() {
     fleet.close(100 * HOUR, "d000");
     fleet.settle();

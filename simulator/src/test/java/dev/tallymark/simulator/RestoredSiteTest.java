@@ -11,10 +11,13 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +51,14 @@ class RestoredSiteTest {
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
     assertThat(health("d000-a")).asString().contains("old copy");
     assertThat(fleet.tally("t0").node().troubles()).hasSize(1);
+  }
+
+  @Test
+  void theCatalogRefusesATailThatNoDepotWouldReport() {
+    var forged = new LogTail(List.of(LogTail.Step.of(LogPoint.START, new byte[1 << 20])));
+
+    assertThat(new ScriptedFleet(1, 1, 1).catalog.apply(new Change.ReportTail("d000", forged)))
+        .isEqualTo(Catalog.Outcome.REFUSED);
   }
 
   @Test

@@ -464,8 +464,11 @@ public final class TallyNode implements Tally {
 
   /** Any node may say that a new lane has caught up. If it is wrong, answers only come later. */
   private void endPreviousRuns() {
+    boolean mayDepotsBeOff =
+        catalog.current().sites().values().stream()
+            .anyMatch(site -> !site.isWrittenOff() && site.status().closedAhead().isPresent());
     answers
-        .caughtUpInNewLanes()
+        .caughtUpInNewLanes(mayDepotsBeOff)
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));
     host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
   }

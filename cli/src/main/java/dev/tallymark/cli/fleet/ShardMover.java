@@ -37,16 +37,11 @@ record ShardMover(Admin admin) {
    */
   void evacuate(String node) throws IOException, InterruptedException {
     boolean isGivenUp = !replies(node);
-    var ran = new TreeSet<Integer>();
     for (int looks = 1; ; looks++) {
       JsonNode shards = shards();
-      shards
-          .valueStream()
-          .filter(shard -> runs(node, shard))
-          .forEach(shard -> ran.add(shard.path("shard").asInt()));
       if (shards.valueStream().noneMatch(shard -> runs(node, shard))) {
         if (!isGivenUp) {
-          awaitOtherCopies(node, ran);
+          awaitOtherCopies(node);
         }
         return;
       }
@@ -54,7 +49,7 @@ record ShardMover(Admin admin) {
         if (looks % LOOKS_A_RELEASE == 0
             && moving(shards).stream().anyMatch(shard -> runs(node, shard))
             && !replies(node)) {
-          Set<Integer> lacking = isGivenUp ? Set.of() : shardsWithNoCopyBut(node, ran);
+          Set<Integer> lacking = isGivenUp ? Set.of() : shardsWithNoCopyBut(node);
           if (lacking.isEmpty()) {
             removeLost(node);
           } else {
@@ -81,15 +76,14 @@ record ShardMover(Admin admin) {
   }
 
   /** A stand-in may have taken the node's place while it was silent, and have no copy yet. */
-  private void awaitOtherCopies(String node, Set<Integer> ran)
-      throws IOException, InterruptedException {
-    Set<Integer> lacking = shardsWithNoCopyBut(node, ran);
+  private void awaitOtherCopies(String node) throws IOException, InterruptedException {
+    Set<Integer> lacking = shardsWithNoCopyBut(node);
     for (int looks = 1; !lacking.isEmpty(); looks++) {
       if (looks % LOOKS_A_RELEASE == 0) {
         sayWhyKept(node, lacking);
       }
       Thread.sleep(LOOK);
-      lacking.retainAll(shardsWithNoCopyBut(node, ran));
+      lacking.retainAll(shardsWithNoCopyBut(node));
     }
   }
 
@@ -100,11 +94,10 @@ record ShardMover(Admin admin) {
   }
 
   /**
-   * A twin that has nothing is current too, while the depots are silent or refuse it. So for a
-   * shard that the node has run, the other twin's node must be whole.
+   * A twin that has nothing is current too, while the depots are silent or refuse it. So the other
+   * twin's node must be whole.
    */
-  private Set<Integer> shardsWithNoCopyBut(String node, Set<Integer> ran)
-      throws IOException, InterruptedException {
+  private Set<Integer> shardsWithNoCopyBut(String node) throws IOException, InterruptedException {
     JsonNode twins = admin.call("GET", "/v1/fleet", "", "the state of the twins").path("twins");
     var shards = new TreeSet<Integer>();
     twins.forEach(twin -> shards.add(twin.path("shard").asInt()));
@@ -114,7 +107,7 @@ record ShardMover(Admin admin) {
       if (shards.contains(shard)
           && !other.equals(node)
           && twin.path("state").asString().equals("current")
-          && (!ran.contains(shard) || isWhole(other))) {
+          && isWhole(other)) {
         shards.remove(shard);
       }
     }

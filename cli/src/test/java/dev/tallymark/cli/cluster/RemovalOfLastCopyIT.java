@@ -58,6 +58,7 @@ class RemovalOfLastCopyIT {
 
   @Test
   void norIfAStandInHasTakenItsPlace() throws Exception {
+    wholeAtLook = 3;
     removeAfterReplies(Integer.MAX_VALUE);
 
     assertThat(hadOtherCopy).as("another twin was current at the removal").isTrue();

@@ -27,11 +27,20 @@ public record LogTail(List<Step> steps) {
     }
   }
 
+  private static final int MAX_BYTES = 256 << 10;
+
   public static final LogTail NONE = new LogTail(List.of());
 
   /** The position after its last entry, or 0. */
   public long end() {
     return steps.isEmpty() ? 0 : steps.getLast().from.position() + 1;
+  }
+
+  /** No depot reports so much. A forged report must not fill the catalog. */
+  public boolean isOversized() {
+    var out = new Out();
+    write(out);
+    return out.toBytes().length > MAX_BYTES;
   }
 
   public void write(Out out) {

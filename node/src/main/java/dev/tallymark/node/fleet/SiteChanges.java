@@ -75,7 +75,7 @@ final class SiteChanges {
   }
 
   static Transition reportTail(Fleet fleet, Change.ReportTail report) {
-    if (!(fleet.sites().get(report.depot()) instanceof Site site)) {
+    if (!(fleet.sites().get(report.depot()) instanceof Site site) || report.tail().isOversized()) {
       return Transition.unchanged(fleet, false);
     }
     return report.tail().end() > site.status().tail().end()

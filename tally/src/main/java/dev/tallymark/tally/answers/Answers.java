@@ -193,9 +193,12 @@ public final class Answers {
         || program.versionRuns().stream().anyMatch(run -> in(run.priority()).holdsBack(run.id()));
   }
 
-  /** The ids of the programs that no longer need their previous runs. To be asked now and then. */
-  public List<Long> caughtUpInNewLanes() {
-    boolean isWhole = !moving.isEmpty() && areWhole();
+  /**
+   * The ids of the programs that no longer need their previous runs. To be asked now and then. A
+   * lane catches up without a depot that is off, so then only a program's progress can tell.
+   */
+  public List<Long> caughtUpInNewLanes(boolean mayDepotsBeOff) {
+    boolean isWhole = !moving.isEmpty() && !mayDepotsBeOff && areWhole();
     return moving.values().stream()
         .filter(
             program ->
