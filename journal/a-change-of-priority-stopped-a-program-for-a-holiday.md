@@ -16,7 +16,7 @@ The other three get 503 and change nothing, if the run that would be left owes f
 
 **Cost.** Those refusals. A program that was moved during a holiday also keeps the tables that it reads from changing, until the depot is on or the program is removed. Such a call waits up to 3 s for the depots.
 
-**What remains.** An earlier version that is still catching up in its new lane when the depot goes off waits for it.
+**What remains.** An earlier version that is still catching up in its new lane when the depot goes off waits for it. A case of `MovingOnHolidayTest` is marked as a known bug for that.
 
 **Tried by a tester.** On real processes the four cases now hold. So do a move to a third lane, a round trip through it, and a resume, a table or a replacement after a move, also with every tally node restarted. But `resume?quotas=2` of a running program that had not been moved got 200, and stopped it until the depot was back.
 

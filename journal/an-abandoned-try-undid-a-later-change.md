@@ -14,6 +14,6 @@ We did not give each call an id for the catalog to remember. That would change h
 
 **What it cost.** Each change takes one more round trip. If its connection breaks, it waits out its timeout: 10 s in Java, 15 s for the commands that change the fleet, and 45 s in Python. The interface has two more headers.
 
-**Limits.** A caller that sends no deadline is as before, and so is a node of an earlier build. The deadline does not hold if the node's clock is set back meanwhile. Behind a balancer that sends the two calls to different nodes, their clocks must agree to within a few seconds. A cap on disclosures or a depot's clock can still be set late by a node that is paused between its last look at the deadline and the change itself.
+**Limits.** A caller that sends no deadline is as before, and so is a node of an earlier build. A case of `LateTryIT` is marked as a known bug for such a caller. The deadline does not hold if the node's clock is set back meanwhile. Behind a balancer that sends the two calls to different nodes, their clocks must agree to within a few seconds. A cap on disclosures or a depot's clock can still be set late by a node that is paused between its last look at the deadline and the change itself.
 
 **Tried by a tester.** A deploy, a delete, a priority, a replacement and a table that stalled after the reading of the clock, and arrived after later changes, undid nothing. The same commands, and Python's deploy and delete, still worked at a node whose clock was two days fast or slow, at one that stood still for most of the time, and at nodes of commit 08e68a77.

@@ -42,7 +42,7 @@ A spare that held the only copy of facts which both members had lost overwrote t
 **What it cost.** A write to the log has one more small key, and a session one more write. `Hello` and `State` have more fields at their ends, which earlier builds ignore. A site with a proven rollback waits for the catalog and every twin. The facts of unanswered calls stay on the disk of the node that cut them off.
 
 **What no rule can do.** If both copies have acknowledged facts, one log cannot hold both, since each has its own closes. The loser's facts must be salvaged.
-The terms still decide if no twin has seen the live copy's entries, and it has recorded no commit beyond the parting, which takes up to 2 s after its first. Its facts are then set aside too (`factsThatLoseToSuchASnapshotAreSetAside`).
+The terms still decide if no twin has seen the live copy's entries, and it has recorded no commit beyond the parting, which takes up to 2 s after its first. Its facts are then set aside too (`factsThatLoseToSuchASnapshotAreSetAside`). `suchFactsShouldStayInTheLog` is marked as a known bug for that.
 
 ## A copy that had expired past the live log
 
@@ -59,6 +59,6 @@ A spare that had restarted also set acknowledged facts aside with no warning.
 
 **What it cost.** Such a site stops until the operator empties that member's disk and restarts its nodes. A log cannot go back behind its own start, and a running node remembers how far any other said it had committed. `State` has three more numbers.
 
-**What is left.** If none of the three signs shows, the two copies look just like a live log and an old disk. The shorter then gives way, and its facts are set aside. That takes a snapshot with no mark, with the later term, that has expired every time that the live log has reached.
+**What is left.** If none of the three signs shows, the two copies look just like a live log and an old disk. The shorter then gives way. That takes a snapshot with no mark, with the later term, that has expired every time that the live log has reached. Its facts count as expired, so they are not set aside, and no node warns. `aSnapshotThatHasExpiredEveryTimeOfTheLiveLogShouldNotReplaceIt` is marked as a known bug for it.
 
 **Tried by a tester.** On real processes under load, 194 kills, pauses and single empty or old disks, some with the tally nodes down or a member of the earlier build, and 29 power cuts or full disks lost no fact, and all healed unaided. With a retention the fix did not hold: a backup from the abandoned time whose start had expired past the live log's end passed for the longer copy, and 100 of 100 acknowledged facts left the audit in both runs. And a spare that had restarted lowered its recorded commit, so it set 50 acknowledged facts aside with no warning.

@@ -29,3 +29,4 @@ It passes with 33 s of CPU on its own thread, which took 73 s with a cold JVM at
 
 A request that needs several such runs can take minutes. It is planned on a worker's thread, and `SlowPlanningTest` shows that other programs' answers do not wait. Other requests for versions at that node can.
 A smaller budget would bring back the refusals of W3, so we left it.
+`PlansBesidePredecessorsTest.anIntricateVersionIsPlannedSoon` is marked as a known bug for this. It counts steps: one version of the program of seed 2000633 takes over five drafts beside one predecessor, and the test allows two.

@@ -20,7 +20,7 @@ So `TablePeriods` evaluates over eight such tables in one copy of the rules. Eac
 `ManyTablesTest` shows that this hands over the same rows as a copy for each. `StartAfterManyTablesTest` now counts the negations in the plan, and no longer the tables that it names, since it must name them all.
 
 Planning took 0.14 of a draft's budget for 130 tables, 0.48 for 400 and 1.7 for 1,000. A question has three drafts, so by that trend about 1,400 tables would still be refused. Each fact is still joined with every later one of those tables, and the plan grows by about 700 bytes for each.
-A program whose blinded values cannot be looked up in the shared copy is planned with a copy for each table, as before.
+A program whose blinded values cannot be looked up in the shared copy is planned with a copy for each table, as before. A `@KnownBug` case of `StartAfterManyTablesTest` shows that for a negated table.
 A wait for all the depots that a table of several columns lists keeps a copy for each table. If such a table is empty, every depot is awaited, and one copy could not say that. A `@KnownBug` test pins that growth.
 
 **A wrong sentence.** The warning about a gap said that `ask` finds such rows. That holds after a new text, since a question has only one. At a new table `Ask` uses the same `Boundary` and `Handover` as a program, and has the same gap. The warning and the README now say so.

@@ -13,6 +13,6 @@
 
 **What it cost.** While facts flow, the source commits every ten seconds and no longer every second, since each note is an entry of the depot's log and two lines of its audit log. So a crash or a change of owner sends up to ten seconds of records again, and a crash may repeat as many rejects. A commit's metadata has two more numbers.
 
-**Limits.** A depot has 8 KiB for such notes, so a source with over 256 partitions, where each topic counts as eight more, keeps none and warns of that. The depot does not check a close against the notes, so a source that is paused between its last look and its call, for the whole of a restore, could still make one close.
+**Limits.** A depot has 8 KiB for such notes, so a source with over 256 partitions, where each topic counts as eight more, keeps none and warns of that. The depot does not check a close against the notes, so a source that is paused between its last look and its call, for the whole of a restore, could still make one close. `PausedSourceTest` is marked as a known bug for that. Its depot is a fake, so it shows only that the close is sent, with nothing by which a depot could refuse it.
 
 **Tried by a tester.** The first case holds, and so does a restore under a running source and its standby, with three partitions. No scan was lost or late when the depot's members were killed or paused, with or without a spare.

@@ -127,6 +127,26 @@ class OldDiskAfterRestoreTest {
   }
 
   @Test
+  @KnownBug("the fact that was acknowledged just before the snapshot came back")
+  void suchFactsShouldStayInTheLog() {
+    FakeDisk.Copy old = rollBackPastAnEntry("d000-b");
+    fleet.settle();
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.member("d000-b").restore(old);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(10_000);
+    connect.run();
+    fleet.settle();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing))
+        .as("the fact that was acknowledged just before the snapshot came back")
+        .contains(List.of("late", "d000", 3 * HOUR));
+  }
+
+  @Test
   void aSpareSetsAsideWhatBothMembersHaveLostUntilItExpires() {
     fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
     fleet.startDepotNode("d000-c");
@@ -201,6 +221,32 @@ class OldDiskAfterRestoreTest {
     fleet.world.run(10_000);
 
     assertThat(fleet.member("d000-a").node().health()).isEqualTo(new Health.Serving());
+  }
+
+  /** It has no mark and the later term, and so looks like the live log. Nothing is set aside. */
+  @Test
+  @KnownBug("the entries that the live log has given up")
+  void aSnapshotThatHasExpiredEveryTimeOfTheLiveLogShouldNotReplaceIt() {
+    FakeDisk.Copy image = backUpAndRestart();
+    var catalog = fleet.catalog.fleet();
+    FakeDisk.Copy old = goOnAndExpire("d000-b");
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).wipe());
+    site("d000").forEach(member -> fleet.member(member).restore(image));
+    fleet.catalog.loseChangesSince(catalog);
+    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.settle();
+
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.member("d000-b").restore(old);
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(10_000);
+
+    assertThat(fleet.member("d000-a").node().log().start())
+        .as("the entries that the live log has given up")
+        .isZero();
   }
 
   private FakeDisk.Copy goOnAndExpire(String node) {

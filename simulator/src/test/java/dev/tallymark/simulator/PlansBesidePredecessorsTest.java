@@ -115,6 +115,43 @@ class PlansBesidePredecessorsTest {
         .isEmpty();
   }
 
+  /**
+   * The program of the simulator's seed 2000633. It takes over five drafts, of a second or more
+   * each.
+   */
+  @Test
+  @KnownBug("a plan within two drafts")
+  void anIntricateVersionIsPlannedSoon() {
+    String rules =
+        """
+        .decl a(p: symbol, t: time)
+        a(p, t) :- move{parcel: p, depot: "d000", next: d, at: t},
+          move{parcel: p, depot: d, next: "d002", at: u}, u <= t + 1, t - 3 < u, t > 11,
+          _ = count : { move{next: d, at: v}, bucket(v, 6) = bucket(t, 6),
+                        !{ move{next: d, at: w}, w < u, u - 3 <= w } }.
+        .decl b(d: symbol, n: number, t: time)
+        b("d000", 0, bucket(t, 5)) :- pack{at: t, item: p, container: c}, c = "b",
+          count : { region(d, r), a(c, t), scan{parcel: p, at: u}, u <= bucket(t - 2, 3), t - 6 <= u } != 2,
+          1 < count : { quota(c, _), a(q, v), v <= t + 4, t + 2 < v }.
+        .decl out(p: symbol, t: time) .output out
+        out("a", bucket(t, 3)) :- t + 1 > u, b(d, _, t), move("a", _, d, u), d != "d002", t - 2 <= u.
+        out(p, t) :- quota(p, _), b(_, 0, s), out(p, t), s < t,
+          count : { b(_, n, u), u <= bucket(t + 3, 3), t + 1 < u, pack{at: v, item: p, container: p}, t - 1 > v } > 1.
+        """;
+    String next = rules.replace("u <= t + 1", "u <= t + 2").replace("v <= t + 4", "v <= t + 3");
+    assertThat(refusals(next, StartPoint.BEGINNING)).isEmpty();
+    var predecessor = new Predecessor(rules, 0, RunScope.WHOLE.tables(), 25);
+    var start =
+        new StartPoint(25, OptionalLong.empty(), RunScope.WHOLE.after(List.of(predecessor)));
+    var source = new Source("p", next);
+
+    assertThat(
+            new CompileBudget(2 * CompileBudget.STEPS, () -> {})
+                .attempt(() -> CompiledProgram.compile(SCHEMA, 3, source, start)))
+        .as("a plan within two drafts")
+        .isPresent();
+  }
+
   private static List<String> refusals(String old, String next, long until) {
     for (String alone : List.of(old, next)) {
       if (!refusals(alone, StartPoint.BEGINNING).isEmpty()) {

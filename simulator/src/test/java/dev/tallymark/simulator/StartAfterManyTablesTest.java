@@ -42,7 +42,7 @@ class StartAfterManyTablesTest {
 
   private static final String DUE_NOT_IN_ROW = DUE_IN_ROW.replace("o(p, x)", "o(p, t)");
 
-  private final QuestionFleet fleet =
+  private QuestionFleet fleet =
       new QuestionFleet(1, SCHEMA, Map.of("hub", List.of(List.of("d000"))), 1);
 
   @Test
@@ -110,6 +110,20 @@ class StartAfterManyTablesTest {
         .hasSizeLessThan(TABLES);
   }
 
+  @Test
+  @KnownBug("the negations in the plan")
+  void norDoesThePlanThatLooksUpABlindedValueInANegatedTable() {
+    String blinded = SCHEMA.replace("parcel: symbol", "parcel: symbol blinded");
+    fleet = new QuestionFleet(1, blinded, Map.of("hub", List.of(List.of("d000"))), 1);
+    String source = DUE_NOT_IN_ROW.replace("hub(d)", "!hub(p)");
+    putTables(2 * TABLES);
+
+    // If the parcel is not blinded, there are 16.
+    assertThat(negationsOf(source, askAfterTheTables(source)).size())
+        .as("the negations in the plan")
+        .isLessThan(2 * TABLES);
+  }
+
   /** Only the founding table lists d000, and it was in force for the first two scans alone. */
   @ParameterizedTest
   @ValueSource(strings = {"", ".output hub"})
@@ -152,7 +166,11 @@ class StartAfterManyTablesTest {
   }
 
   private void putManyTables() {
-    for (int hour = 2; hour < 2 + TABLES; hour++) {
+    putTables(TABLES);
+  }
+
+  private void putTables(int count) {
+    for (int hour = 2; hour < 2 + count; hour++) {
       putHubs(hour, "d000", "planned " + hour);
     }
   }

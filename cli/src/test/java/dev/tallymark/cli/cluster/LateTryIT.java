@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallymark.cli.InProcess;
+import dev.tallymark.cli.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -73,6 +74,26 @@ class LateTryIT {
       assertThat(tally.insist("GET", "/v1/statics/region", "").text()).isEqualTo(corrected);
     } finally {
       line.stop(0);
+    }
+  }
+
+  /** The caller is one like curl, which says nothing of when it gives a try up. */
+  @Test
+  @KnownBug("the program that was added after the try was given up")
+  void norDoesATryWithNoDeadline(@TempDir Path temp) throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Node tally = cluster.node("t0").as(cluster.adminToken());
+      String source = ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.\n";
+      tally.insist("PUT", "/v1/programs/p", source);
+      HttpRequest.Builder givenUp = tally.request("/v1/programs/p").DELETE();
+      tally.insist("DELETE", "/v1/programs/p", "").is(204);
+      assertThat(tally.insist("PUT", "/v1/programs/p", source).status()).isIn(200, 201);
+
+      Shell.eventually("the try to be read", () -> tally.send(givenUp).status() != 503);
+
+      assertThat(tally.insist("GET", "/v1/programs", "").json().findValuesAsString("name"))
+          .as("the program that was added after the try was given up")
+          .containsExactly("p");
     }
   }
 
