@@ -97,6 +97,43 @@ class StartAfterTableTest {
     assertThat(parcelsOf(program)).containsExactly("open");
   }
 
+  /** The first text's table gave one row at 21 hours, and handed another over at 21.5. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced(boolean tableIsFirst) {
+    ann.putRegion("ten  hours", HOUR);
+    if (tableIsFirst) {
+      ann.putRegion("2h", 20 * HOUR);
+    }
+    Deployment program = ann.deploy("p", MISSING, START);
+    ann.putRegion("2h", 20 * HOUR);
+    scanAroundTheTable();
+    fleet.scan("handed over late", "d000", 11 * HOUR + HOUR / 2, "arrive");
+    close(23);
+    assertThat(
+            ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 23 * HOUR))
+        .isEqualTo(done(23 * HOUR, "p"));
+    close(100);
+
+    assertThat(parcelsOf(program)).containsExactlyInAnyOrder("open", "open for long", "own");
+  }
+
+  /** The table at the start refuted the row. The one before it and the new text derive it. */
+  @Test
+  void aRowThatTheFirstTextNeverGaveStillComesFromALaterText() {
+    String oneHour = MISSING.replace("region(d, r), hours = strlen(r)", "hours = 1");
+    ann.putRegion("4  h", HOUR);
+    ann.putRegion("ten  hours", 20 * HOUR);
+    Deployment program = ann.deploy("p", MISSING, START);
+    fleet.scan("open", "d000", 19 * HOUR + HOUR / 2, "arrive");
+    fleet.scan("open", "d000", 25 * HOUR, "arrive");
+    close(23);
+    assertThat(ann.replace(program, oneHour, 23 * HOUR)).isEqualTo(done(23 * HOUR, "p"));
+    close(100);
+
+    assertThat(parcelsOf(program)).containsExactly("open", "open");
+  }
+
   /** The founding table puts d000 in no region, so the longer wait applies. */
   @Test
   void theyComeFromAFoundingTableWhoseRelationIsAnOutput() {

@@ -37,10 +37,11 @@ final class FinalBeforeStart {
   /** A binding of the same rule to the same facts in a period, and the times of its stamp. */
   private record Binding(List<Literal> body, List<List<Term>> times, Term from, Term until) {}
 
+  /** The program's first text, under the tables of the run or of a predecessor. */
   private final Analysis own;
+
   private final ExactStamps stamps;
   private final TablePeriods periods;
-  private final long start;
 
   /** The tables of this version that are not those of every period and every predecessor. */
   private final Set<String> changing = new HashSet<>();
@@ -53,7 +54,6 @@ final class FinalBeforeStart {
   FinalBeforeStart(Analysis own, RunScope scope, Map<String, Relation> relations) {
     this.own = own;
     stamps = new ExactStamps(own);
-    start = scope.earlierTables().stream().mapToLong(EarlierTables::until).max().orElseThrow();
     List<Map<String, String>> others =
         Stream.<Map<String, String>>concat(
                 scope.earlierTables().stream().map(EarlierTables::tables),
@@ -95,11 +95,9 @@ final class FinalBeforeStart {
     return rules;
   }
 
-  /** Only a predecessor that had ended by the start, and has the very same rules, is guarded. */
-  boolean concerns(Predecessor predecessor, Analysis old) {
-    return predecessor.source().isEmpty()
-        && predecessor.until() <= start
-        && withoutTables(old).equals(withoutTables(own));
+  /** Only a predecessor that has the very same rules is guarded. */
+  boolean concerns(Analysis old) {
+    return withoutTables(old).equals(withoutTables(own));
   }
 
   private static List<Rule> withoutTables(Analysis version) {

@@ -145,20 +145,30 @@ public final class Handover {
     leaveOutWhatWasFinal(one);
   }
 
-  /** Each copy of a relation has its rules in the order in which this version has them. */
+  /**
+   * Each copy of a relation has its rules in the order in which its text has them. The guards fit
+   * only the program's first text, so the copies of a later one get none.
+   */
   private void leaveOutWhatWasFinal(Earlier one) {
-    if (startPoint.scope().earlierTables().isEmpty()) {
+    boolean hasOwnText = one.predecessor.source().isEmpty();
+    if (!EarlierTables.outlast(startPoint.scope().earlierTables(), one.predecessor)
+        || !(hasOwnText || seesTheTablesOf(one.analysis))) {
       return;
     }
+    Analysis firstText = hasOwnText ? own : one.analysis;
     if (finalBeforeStart == null) {
-      finalBeforeStart = new FinalBeforeStart(own, startPoint.scope(), relations);
+      finalBeforeStart = new FinalBeforeStart(firstText, startPoint.scope(), relations);
       rules.addAll(finalBeforeStart.rules());
     }
-    if (!finalBeforeStart.concerns(one.predecessor, one.analysis)) {
+    if (!finalBeforeStart.concerns(one.analysis)) {
       return;
     }
-    for (String relation : own.program().relations().keySet()) {
-      for (String copy : List.of(OPEN, EARLY, DATED + OPEN, DATED + EARLY)) {
+    List<String> copies =
+        hasOwnText
+            ? List.of(OPEN, EARLY, DATED + OPEN, DATED + EARLY)
+            : List.of(OPEN, DATED + OPEN);
+    for (String relation : firstText.program().relations().keySet()) {
+      for (String copy : copies) {
         if (relations.containsKey(one.prefix + copy + relation)) {
           List<List<Literal>> guards = finalBeforeStart.guardsOf(relation);
           addToEachRule(one.prefix + copy + relation, guards);
@@ -166,6 +176,17 @@ public final class Handover {
         }
       }
     }
+  }
+
+  /** A later text may see another revision of the schema, or derive a relation of such a name. */
+  private boolean seesTheTablesOf(Analysis old) {
+    return old.program().relations().values().stream()
+        .filter(table -> table.kind() instanceof Relation.Static)
+        .allMatch(
+            table ->
+                relations.get(table.name()) instanceof Relation seen
+                    && seen.kind() instanceof Relation.Static
+                    && seen.columns().equals(table.columns()));
   }
 
   private void addToEachRule(String relation, List<List<Literal>> literals) {

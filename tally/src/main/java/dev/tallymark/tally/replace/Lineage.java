@@ -169,12 +169,11 @@ final class Lineage {
                 : settledBy(earlier.get(i), firstPlace + i));
   }
 
-  /** The periods of this version's text, up to the program's start. */
-  List<EarlierTables> beforeStart(ProgramVersion version) {
+  /** The periods of the program's first text, up to its start. */
+  List<EarlierTables> beforeStart() {
     long start = program.requestedStart().start();
     return periods.stream()
-        .filter(one -> one.version().source().equals(version.source()))
-        .filter(one -> one.version().schemaRevision() == version.schemaRevision())
+        .limit(beforeStart + 1L)
         .map(
             one ->
                 new EarlierTables(

@@ -65,15 +65,17 @@ public record Predecessors(List<Predecessor> chosen) {
    * The tables under which a row that is taken over may have been final before the requested start.
    * To leave one out loses nothing, but such a row may then come again.
    *
-   * @param inOrder the periods of the run's own text, up to the requested start
+   * @param inOrder the periods of the program's first text, up to the requested start
    * @param begins the time after which the run's own tables hold
    */
   public List<EarlierTables> toCompareWith(
       List<EarlierTables> inOrder, long begins, long start, Revisions revisions) {
+    List<Predecessor> ended =
+        chosen.stream().filter(one -> EarlierTables.outlast(inOrder, one)).toList();
     List<EarlierTables> near =
         inOrder.stream()
             .filter(period -> period.from() < period.until())
-            .filter(period -> chosen.stream().anyMatch(one -> mayShareARow(one, period, start)))
+            .filter(period -> ended.stream().anyMatch(one -> mayShareARow(one, period, start)))
             .filter(period -> !revisions.hasDroppedAny(period.tables().values()))
             .toList();
     List<EarlierTables> latest = near.subList(Math.max(0, near.size() - COMPARED), near.size());
@@ -84,9 +86,8 @@ public record Predecessors(List<Predecessor> chosen) {
 
   /** A row that is open at the start arose no longer before it than the longest wait. */
   private static boolean mayShareARow(Predecessor one, EarlierTables period, long start) {
-    return one.source().isEmpty()
-        && (one.settledBy() == Time.FOR_EVER
-            || period.until() > start - (one.settledBy() - one.until()));
+    return one.settledBy() == Time.FOR_EVER
+        || period.until() > start - (one.settledBy() - one.until());
   }
 
   private static boolean isCovered(Predecessor one, long last, List<Predecessor> later) {

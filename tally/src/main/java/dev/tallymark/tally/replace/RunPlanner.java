@@ -345,7 +345,7 @@ final class RunPlanner {
             outputOrder(program),
             predecessors.chosen(),
             predecessors.toCompareWith(
-                lineage.beforeStart(version), period.tenure().from(), from, fleet.revisions()));
+                lineage.beforeStart(), period.tenure().from(), from, fleet.revisions()));
     StartPoint asked = program.requestedStart();
     StartPoint startPoint =
         new StartPoint(from, asked.since(), scope).ofVersionFrom(lineage.beginningOf(period));
