@@ -194,6 +194,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
 - [Many tables barred a reader with a start](many-tables-barred-a-reader-with-a-start.md)
 - [Rows from before a start came again after two tables](rows-from-before-a-start-came-again-after-two-tables.md)
+- [Rows from before a start came after a new text](rows-from-before-a-start-came-after-a-new-text.md)
 - [A fixed window was refused just after a table](a-fixed-window-was-refused-just-after-a-table.md)
 - [A founding table that was an output handed nothing over](a-founding-table-that-was-an-output-handed-nothing-over.md)
 - [The simulator excused rows for tables that a program does not read](the-simulator-excused-rows-for-unread-tables.md)
