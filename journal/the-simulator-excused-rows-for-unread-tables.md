@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **A second reader** found `VersionModels` at commit f3aad520 stricter than at 2643a939 in what it accepts. The one demand that it drops is for rows that were final before the start. It is still not as strict as at f5929b0c: it accepts a row that a table in between had handed over before the start, and one that a table older than the waiting one had given. A trial test showed both.
+
+Both are now refused, and are in `VersionModelsTest`. Such a row is still accepted if the waiting table derives it once by the start and once after it, since a second derivation is owed.

@@ -157,7 +157,8 @@ final class VersionModels {
 
   /**
    * The same for a table that was replaced by the program's start, and makes the row final within
-   * the version's time. No table in between may have given it.
+   * the version's time. No table in between may have given it. Nor may it have been final at the
+   * start in any other way, unless the waiting table derives it a second time.
    */
   private boolean wasOpenUnderAnEarlierTable(
       Row row, ProgramModel model, long from, long start, long until) {
@@ -168,7 +169,7 @@ final class VersionModels {
     }
     for (Stretch one : earlier.reversed()) {
       if (one.model.givenBetween(start, until).contains(row)) {
-        return true;
+        return one.model.coveredBy(start).contains(row) || !wasFinalAtTheStart(row, lineage());
       }
       if (one.model.givenBetween(one.after, one.through).contains(row)) {
         return false;
@@ -209,13 +210,18 @@ final class VersionModels {
         .toList();
   }
 
+  /** Those stretches and the program's own, of which the first begins with its table. */
+  private List<Stretch> lineage() {
+    var all = new ArrayList<>(beforeStart());
+    Stretch first = stretches().getFirst();
+    all.add(all.isEmpty() ? first : new Stretch(all.getLast().through, first.through, first.model));
+    all.addAll(stretches().subList(1, stretches().size()));
+    return all;
+  }
+
   private List<HandedOver> handedOver() {
     if (handedOver == null) {
-      var all = new ArrayList<>(beforeStart());
-      Stretch first = stretches().getFirst();
-      all.add(
-          all.isEmpty() ? first : new Stretch(all.getLast().through, first.through, first.model));
-      all.addAll(stretches().subList(1, stretches().size()));
+      List<Stretch> all = lineage();
       handedOver =
           IntStream.range(1, all.size())
               .boxed()

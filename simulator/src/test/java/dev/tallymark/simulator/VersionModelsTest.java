@@ -81,6 +81,35 @@ class VersionModelsTest {
     assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
   }
 
+  /** The founding table made the row final at 35, when the third table held. */
+  @Test
+  void aRowThatATableInBetweenHandedOverIsRefused() {
+    scan(15);
+    put("quota", 20, "P", 30L);
+    put("quota", 30, "P", 5L);
+    put("quota", 37, "P", 3L);
+
+    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+  }
+
+  @Test
+  void aRowThatATableBeforeTheWaitingOneGaveIsRefused() {
+    scan(1);
+    put("quota", 25, "P", 44L);
+    put("quota", 30, "P", 5L);
+
+    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+  }
+
+  @Test
+  void aRowThatTheWaitingTableDerivesASecondTimeIsAccepted() {
+    scan(1);
+    scan(24);
+    put("quota", 30, "P", 5L);
+
+    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isTrue();
+  }
+
   private void scan(long at) {
     requireNonNull(cluster.depots().get("d000"))
         .facts()
