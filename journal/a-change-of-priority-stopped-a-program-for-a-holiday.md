@@ -19,3 +19,5 @@ The other three get 503 and change nothing, if the run that would be left owes f
 **What remains.** An earlier version that is still catching up in its new lane when the depot goes off waits for it.
 
 **Tried by a tester.** On real processes the four cases now hold. So do a move to a third lane, a round trip through it, and a resume, a table or a replacement after a move, also with every tally node restarted. But `resume?quotas=2` of a running program that had not been moved got 200, and stopped it until the depot was back.
+
+**A relative,** which a tester of this fix found: `resume?quotas=N` of a program that was running stopped it in the same way. It now gets the same 503 (`PriorityOnHolidayIT`). A suspended program is resumed as before.

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
@@ -54,6 +57,13 @@ final class LeaderLogs {
 
   private static final long PAUSE_MILLIS = 100;
 
+  /**
+   * A producer waits 30 s by default for a leader that cannot reply, and then looks for another.
+   */
+  private static final long PRODUCERS_PATIENCE_NANOS = Duration.ofSeconds(35).toNanos();
+
+  private record PartitionEpoch(TopicPartition partition, int epoch) {}
+
   /** A partition as one broker knows it, with the brokers that that one takes to be alive. */
   private record View(PartitionMetadata state, Map<Integer, Node> alive) {
     View orLater(View other) {
@@ -78,6 +88,12 @@ final class LeaderLogs {
 
   private final Brokers brokers;
 
+  /** The brokers that did not reply when they were last asked. */
+  private final Set<Integer> silent = new HashSet<>();
+
+  /** When each deposed leader that still goes on was first seen, by the steady clock. */
+  private final Map<PartitionEpoch, Long> deposedSince = new HashMap<>();
+
   LeaderLogs(Brokers brokers) {
     this.brokers = brokers;
   }
@@ -97,19 +113,50 @@ final class LeaderLogs {
     }
   }
 
+  /** Whether the last ends showed a deposed leader at which producers may still be waiting. */
+  boolean mayHoldProducersUp(long nowNanos) {
+    return deposedSince.values().stream()
+        .anyMatch(since -> nowNanos - since < PRODUCERS_PATIENCE_NANOS);
+  }
+
+  private void noteDeposed(List<View> claims, Map<TopicPartition, View> latest) {
+    var deposed = new HashSet<PartitionEpoch>();
+    for (View claim : claims) {
+      TopicPartition partition = claim.state.topicPartition;
+      if (!claim.state.leaderId.equals(requireNonNull(latest.get(partition)).state.leaderId)) {
+        deposed.add(new PartitionEpoch(partition, claim.state.leaderEpoch.orElse(-1)));
+      }
+    }
+    deposedSince.keySet().retainAll(deposed);
+    deposed.forEach(one -> deposedSince.putIfAbsent(one, System.nanoTime()));
+  }
+
   private Map<TopicPartition, View> latestViews(Collection<TopicDescription> topics) {
     Map<String, Uuid> ids =
         topics.stream()
             .collect(Collectors.toMap(TopicDescription::name, TopicDescription::topicId));
     var toAsk = new ArrayDeque<Node>();
-    topics.forEach(topic -> topic.partitions().forEach(one -> toAsk.addAll(one.replicas())));
+    topics.stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .flatMap(one -> one.replicas().stream())
+        .sorted(Comparator.comparing(one -> silent.contains(one.id())))
+        .forEach(toAsk::add);
     var asked = new HashSet<Integer>();
     var replied = new HashSet<Integer>();
     var views = new HashMap<TopicPartition, View>();
+    var claims = new ArrayList<View>();
     while (toAsk.poll() instanceof Node broker) {
-      if (!broker.isEmpty() && asked.add(broker.id())) {
+      // Each call to a silent broker takes seconds, so it is left alone until it is in sync again.
+      boolean isLeftAlone =
+          silent.contains(broker.id())
+              && !views.isEmpty()
+              && views.values().stream().noneMatch(view -> view.inSync().contains(broker.id()));
+      if (!broker.isEmpty() && !isLeftAlone && asked.add(broker.id())) {
         try {
           for (View view : viewsAt(broker, ids)) {
+            if (view.state.leaderId.equals(Optional.of(broker.id()))) {
+              claims.add(view);
+            }
             if (view.equals(views.merge(view.state.topicPartition, view, View::orLater))) {
               view.state.replicaIds.stream()
                   .filter(view.alive::containsKey)
@@ -118,8 +165,9 @@ final class LeaderLogs {
             }
           }
           replied.add(broker.id());
+          silent.remove(broker.id());
         } catch (NetworkException _) {
-          // That matters only if it is in sync.
+          silent.add(broker.id());
         }
       }
     }
@@ -127,6 +175,7 @@ final class LeaderLogs {
         || !views.values().stream().allMatch(it -> replied.containsAll(it.inSync()))) {
       throw new NetworkException("a replica that may be the leader did not reply");
     }
+    noteDeposed(claims, views);
     return views;
   }
 

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.server.access.Access;
+import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
@@ -53,6 +54,7 @@ final class NodeServer {
   /** The systemd units do not restart a node that exits with this. */
   private static final int REMOVED_STATUS = 78;
 
+  private final FleetDir dir;
   private final Endpoint self;
   private final FleetConfig config;
   private final Genesis genesis;
@@ -72,6 +74,7 @@ final class NodeServer {
   private final Transport transport;
 
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
+    this.dir = dir;
     config = dir.config();
     self = config.process(name);
     genesis = Inputs.genesis(dir, config, self);
@@ -95,8 +98,15 @@ final class NodeServer {
     transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }
 
+  /** A node that has come to this host since has brought a newer configuration. */
   private boolean sharesMachine(String node) {
-    return config.nodes().stream()
+    FleetConfig newest = config;
+    try {
+      newest = dir.config();
+    } catch (IOException | BadConfig _) {
+      // It may be being copied.
+    }
+    return newest.nodes().stream()
         .anyMatch(other -> other.name().equals(node) && other.host().equals(self.host()));
   }
 

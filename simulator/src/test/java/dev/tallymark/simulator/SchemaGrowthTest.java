@@ -212,6 +212,19 @@ class SchemaGrowthTest {
         .isEqualTo(Catalog.Outcome.REFUSED);
   }
 
+  @Test
+  void aDepotThatHasLeftWritesNoSchemaToItsLog() {
+    call("d000-a", (node, done) -> node.close(Time.FOR_EVER, Depot.ALL_STREAMS, done));
+    long length = fleet.member("d000-a").node().log().length();
+    grow();
+    Deployment fine = deploy("fine", UNDAMAGED);
+    fleet.scan("P1", "d001", 5, "arrive");
+    call("d001-a", (node, done) -> node.close(2 * HOUR, Depot.ALL_STREAMS, done));
+
+    assertThat(fleet.member("d000-a").node().log().length()).isEqualTo(length);
+    assertThat(fleet.answers("t0", fine)).containsExactly(List.of("P1"));
+  }
+
   private SchemaChanges next(String text) {
     return known.changes().followedBy(new Source("schema.dl", text), known.newest()).orElseThrow();
   }

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.SwitchedOffSites;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,12 +50,27 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                         .map(Deployment::id)
                         .collect(Collectors.toSet());
                 int multiple = quotas.orElse(program.quotas());
-                requireFacts(
-                    session,
-                    toResume(program, stale, multiple),
-                    (_, _) -> {},
-                    ADVICE_ON_EXPIRY,
-                    () -> resumeRuns(session, program, stale, multiple));
+                List<Deployment> runs = toResume(program, stale, multiple);
+                Consumer<SwitchedOffSites> resume =
+                    off -> {
+                      ObjLongConsumer<Deployment> check =
+                          (run, since) -> PriorityCalls.requireNoneOff(off.awaitedBy(run, since));
+                      requireFacts(
+                          session,
+                          runs,
+                          check,
+                          ADVICE_ON_EXPIRY,
+                          () -> resumeRuns(session, program, stale, multiple, check));
+                    };
+                // New quotas must not make a program that answers wait for a depot that is off.
+                if (stopped || runs.isEmpty()) {
+                  resume.accept(SwitchedOffSites.NONE);
+                } else {
+                  session.<SwitchedOffSites>await(
+                      (machines, done) ->
+                          machines.role().replacements().findSwitchedOff(program, runs, done),
+                      resume::accept);
+                }
               });
         });
   }
@@ -65,7 +81,11 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
    * counts.
    */
   private void resumeRuns(
-      Session<Tally> session, Deployment asked, Set<Long> stopped, int multiple) {
+      Session<Tally> session,
+      Deployment asked,
+      Set<Long> stopped,
+      int multiple,
+      ObjLongConsumer<Deployment> check) {
     if (!(ProgramCalls.programs(session).get(asked.name()) instanceof Deployment now)
         || now.origin() != asked.origin()) {
       throw new Problem(404, "Somebody has just removed the program.");
@@ -78,9 +98,13 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
     restart(
         session,
         next.get(),
-        later -> new Change.ResumeProgram(next.get().id(), multiple, later),
+        later -> {
+          check.accept(
+              next.get(), later.map(it -> it.lookBack().earliest()).orElse(next.get().since()));
+          return new Change.ResumeProgram(next.get().id(), multiple, later);
+        },
         ADVICE_ON_EXPIRY,
-        () -> resumeRuns(session, asked, stopped, multiple));
+        () -> resumeRuns(session, asked, stopped, multiple, (_, _) -> {}));
   }
 
   private static List<Deployment> toResume(Deployment program, Set<Long> stopped, int multiple) {
