@@ -20,7 +20,7 @@ A source that was replaced before the program's start never held, and hands over
 - Where nothing bounds the waits, as with `strlen(r) * 1h`, every earlier table stays in the plan, as it does for a program that has run all along. Too many are refused. A wait until a scan's `due` is such a wait, [unless the row shows that time](many-tables-barred-a-reader-with-a-start.md).
 
 **What is left.** Such an endless table is left out if it ended before the `since`, or if its rows have expired with the facts of its time. Its open rows follow from facts that are hidden or gone.
-A program that is already running is not planned again for this, so rows that it has passed stay lost.
+A program that is already running is not planned again for this, so rows that it has passed stay lost. A tester saw that in programs that an earlier build had planned, and a `@KnownBug` test in `StartAfterTableTest` shows it. A new plan at the end of the upgrade could not give a row behind the program's `progress`, so it would help only if the upgrade ended within one window of the table. We did not build that.
 
 **Tried by a tester.** No row was lost by 159 random readers and twelve written ones, with starts at and between tables. The written ones were deployed before and after the tables were put, and all tally nodes were killed during the hand-over.
 Three things got worse at commit ab3bef8f. After 120 to 200 tables, a new reader that waits until a scan's `due` took 30 s to plan or was refused, with any `start`. After two tables within one window, rows that the middle one gave before the start came again. And for one window after a table, a reader with a fixed window and no time in its row needed older facts than its own.

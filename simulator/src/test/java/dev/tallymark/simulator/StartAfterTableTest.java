@@ -214,6 +214,23 @@ class StartAfterTableTest {
         .isEqualTo(done(100 * HOUR, "p"));
   }
 
+  /** An earlier build's plan has the table at the start, and none from before it. */
+  @Test
+  @KnownBug("the rows of an earlier build's plan")
+  void theyComeToAProgramThatAnEarlierBuildPlanned() {
+    Deployment program = startAfterAShorterTable();
+    StartPoint planned = program.startPoint();
+    var alone = new StartPoint(planned.start(), planned.since(), planned.scope().after(List.of()));
+    fleet.catalog.apply(
+        new Change.ResumeProgram(
+            program.id(), 1, CompiledProgram.compile(program, fleet.genesis(), alone)));
+    close(100);
+
+    assertThat(parcelsOf(program))
+        .as("the rows of an earlier build's plan")
+        .containsExactlyInAnyOrder("open", "open for long", "own");
+  }
+
   private Deployment startAfterAShorterTable() {
     ann.putRegion("ten  hours", HOUR);
     ann.putRegion("2h", 20 * HOUR);
