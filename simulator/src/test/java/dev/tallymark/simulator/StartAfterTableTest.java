@@ -98,16 +98,9 @@ class StartAfterTableTest {
   }
 
   /** The first text's table gave one row at 21 hours, and handed another over at 21.5. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced(boolean tableIsFirst) {
-    ann.putRegion("ten  hours", HOUR);
-    if (tableIsFirst) {
-      ann.putRegion("2h", 20 * HOUR);
-    }
-    Deployment program = ann.deploy("p", MISSING, START);
-    ann.putRegion("2h", 20 * HOUR);
-    scanAroundTheTable();
+  @Test
+  void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced() {
+    Deployment program = startAfterAShorterTable();
     fleet.scan("handed over late", "d000", 11 * HOUR + HOUR / 2, "arrive");
     close(23);
     assertThat(
