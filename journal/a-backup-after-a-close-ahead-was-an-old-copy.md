@@ -50,3 +50,5 @@ A backup is also an old copy if both disks were lost before the catalog had hear
 **Tried by a tester.** A retired depot's backup stayed good through a restart after the schema had grown. One that 08e68a77 took of a retired depot was an old copy after the upgrade, if the depot was listed or the schema had grown. A member whose partner was dead refused a backup while it ran, and gave one that restored the site once it was stopped.
 
 **Tried by a tester.** On real processes a resting site had its clock set twice after its backup, and was then restored into each member in turn, also beside a depot and a tally node of the earlier build. It took the entries from the catalog, served, and answers went on. So did a retired site that had restarted since its backup.
+
+**Tried by a tester.** Backups that 08e68a77 took now outlast the upgrade: of a listed depot that had retired or closed ahead, and of a retired one after the schema had grown. A retired depot served two new columns and a new stream through a restart, the loss of one disk, and restores from before and after that growth. With a retention, only the backup from before its expiry was an old copy, as *What remains* says of programs' states.

@@ -21,3 +21,5 @@ The other three get 503 and change nothing, if the run that would be left owes f
 **Tried by a tester.** On real processes the four cases now hold. So do a move to a third lane, a round trip through it, and a resume, a table or a replacement after a move, also with every tally node restarted. But `resume?quotas=2` of a running program that had not been moved got 200, and stopped it until the depot was back.
 
 **A relative,** which a tester of this fix found: `resume?quotas=N` of a program that was running stopped it in the same way. It now gets the same 503 (`PriorityOnHolidayIT`). A suspended program is resumed as before.
+
+**Tried by a tester.** New quotas for a running program got 503 while a depot was off, also after a move to another lane, and a plain `resume` got 200. All nine programs went on, also after a restart of every tally node.

@@ -14,3 +14,5 @@
 A node reads its configuration again for this, since a tester of the fix moved a twin to the host of a running node. That part has no test in the repository.
 
 **Tried by a tester.** The first case now holds, and a node still stood in for a silent twin on its own host. When a twin was moved to the host of an idle node that was not restarted, that node stood in for the other twin, and both were on one host. The output of `move-node` did not ask for that restart.
+
+**Tried by a tester.** Now that a node reads the configuration afresh, an idle node no longer stood in beside a twin that had been moved to its host.

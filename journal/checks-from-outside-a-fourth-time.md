@@ -64,3 +64,18 @@ The program told two forged rows from these.
 | --- | --- |
 | The new rule called 7 more rows of `starts` 1008 final before the start, by a table that had ended before their scans | [such a table counts for nothing](#what-the-check-had-let-pass). The ten runs that had begun by then, and `moves` 980, were judged again, with no other change |
 | In `starts` 1006 the fleet was so slow that tables came too late and got 409 | the scanners wait while an episode makes its changes |
+
+## The changed tests, read a second time
+
+Someone who wrote none of the changes read every Java test that lost a line between 2643a939 and 9be22842. None is weaker, and no test that passed has become a known bug.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `StalledProgramBoundTest` | the former known bug's new version keeps the program's output | as strict. Another output is always refused, so the old form could never pass. New cases pin the bound from below |
+| `NodeThatIsBehindIT` | a node that ends a reading must now say that it has reached the first one's summary | stricter. An equal count alone was the bug, and a new case demands a warning for it |
+| `StartAfterManyTablesTest` | the former known bug counts the plan's negations, and no longer its earlier tables | another measure, under the same limit: it shows that the rules are not copied, but not that the plan stays the same size. It now checks the answer too |
+| `NewSiteTest` | one more case | stricter. Its known bug is unchanged |
+| `RestoredSiteTest` | three known bugs must pass, and two cases also demand that the log rests | stricter, with the same timing. The new known bug is a new case |
+| `KafkaReplicasIT` | a third record, from a producer that is not idempotent, must arrive | stricter |
+| `OldDiskAfterRestoreTest` | `aRestoredLogGoesOnInANewEpoch` has a case of its own | as strict. The case that it called still runs with its parameters |
+| `CutOffPagesIT`, `QuestionsAcrossTablesTest`, `StoreWitnessTest`, `SinksTest` | more assertions, and fewer marks on old cases | stricter |
