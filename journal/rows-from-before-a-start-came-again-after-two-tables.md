@@ -22,3 +22,5 @@ At commit f3aad520 the guards could use up the budget for planning, and that had
 Rows from before the start also still came if the text was replaced within the window, even after one table, and if a negation compares a table's value with a fact's other than as the edge of its window.
 
 **Tried by a tester.** The readers that had been too complex were all answered and deployed, after 1 to 14 tables. To ask and deploy the worst took up to 23 s on a busy machine. `PlanningCostTest` fails without the fallback.
+
+Rows from before the start also still came if the text was replaced within the window, even after one table, and if a negation compares a table's value with a fact's other than as the edge of its window. The first of those two is [fixed](rows-from-before-a-start-came-after-a-new-text.md).
