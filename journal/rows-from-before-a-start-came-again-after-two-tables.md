@@ -19,8 +19,6 @@ We did not negate a further copy of the rules for each table. That would cover e
 
 **Tried by a tester.** About 750 generated readers, after 2 to 25 tables, were held against a model of the tester's own, and about 700 against the build before. No row was lost beyond the known gap, also with blinded columns, a rolling upgrade, a lost disk and a kill of every node.
 At commit f3aad520 the guards could use up the budget for planning, and that had no fallback: a question of six plain rules got 422 after six tables, and so did 7 of 199 readers that look a blinded value up.
-Rows from before the start also still came if the text was replaced within the window, even after one table, and if a negation compares a table's value with a fact's other than as the edge of its window.
+Rows from before the start also still came if the text was replaced within the window, even after one table, and if a negation compares a table's value with a fact's other than as the edge of its window. The first of those two is [fixed](rows-from-before-a-start-came-after-a-new-text.md).
 
 **Tried by a tester.** The readers that had been too complex were all answered and deployed, after 1 to 14 tables. To ask and deploy the worst took up to 23 s on a busy machine. `PlanningCostTest` fails without the fallback.
-
-Rows from before the start also still came if the text was replaced within the window, even after one table, and if a negation compares a table's value with a fact's other than as the edge of its window. The first of those two is [fixed](rows-from-before-a-start-came-after-a-new-text.md).
