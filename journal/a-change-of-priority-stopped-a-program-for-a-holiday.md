@@ -23,3 +23,5 @@ The other three get 503 and change nothing, if the run that would be left owes f
 **A relative,** which a tester of this fix found: `resume?quotas=N` of a program that was running stopped it in the same way. It now gets the same 503 (`PriorityOnHolidayIT`). A suspended program is resumed as before.
 
 **Another,** which `PriorityOnHolidayIT` found when it ran slowly: a program with no `progress` yet left its old lane once the new one had caught up with the depots that replied. Once any depot has closed ahead, it now keeps both until it has some (`MovedOnHolidayTest`, with a mutant).
+
+**Tried by a tester.** New quotas for a running program got 503 while a depot was off, also after a move to another lane, and a plain `resume` got 200. All nine programs went on, also after a restart of every tally node.
