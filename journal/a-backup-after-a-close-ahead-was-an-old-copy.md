@@ -52,3 +52,8 @@ A backup is also an old copy if both disks were lost before the catalog had hear
 **Tried by a tester.** On real processes a resting site had its clock set twice after its backup, and was then restored into each member in turn, also beside a depot and a tally node of the earlier build. It took the entries from the catalog, served, and answers went on. So did a retired site that had restarted since its backup.
 
 **Tried by a tester.** Backups that 08e68a77 took now outlast the upgrade: of a listed depot that had retired or closed ahead, and of a retired one after the schema had grown. A retired depot served two new columns and a new stream through a restart, the loss of one disk, and restores from before and after that growth. With a retention, only the backup from before its expiry was an old copy, as *What remains* says of programs' states.
+
+**The simulator's drill had to change.** It demanded that every site on old machines stops. In seed 20029603 the old disks lacked only a clock setting, which they took from the catalog, and the site served with the very log that it had had.
+The drill now lets a machine lead only if its disk has all that was ever committed, by the record's digest. `unlessTheCatalogHasAllThatTheyLackAndTheyGoOnWithTheSameLog` pins the case.
+
+A tester read that the catalog took a report of any size from a depot. It now refuses one of over 256 KiB (`theCatalogRefusesATailThatNoDepotWouldReport`, with a mutant).

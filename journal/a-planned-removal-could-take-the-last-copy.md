@@ -17,3 +17,4 @@
 **Tried by a tester.** With facts expired and the other twin's disk lost, a node that was paused during its removal was kept, and every alert came. But `current` proved too weak a sign. A twin that had nothing said so, and the last copy was given up, in three cases: while programs kept being added, after an earlier write-off, and while the depots were cut off too. That is what the demand for `whole` mends.
 
 **Tried by a tester.** With the demand for `whole`, the node was kept in those three cases, and when the command was interrupted and run again. Ordinary removals ended, also after a restart of every tally node, during a depot's holiday, and with a retired depot off. But if a stand-in had taken the node's place before the command began, the command did not know that the node had run the shard, and gave the last copy up in all three cases.
+It now asks for `whole` of every shard, and with that the tester's case held.

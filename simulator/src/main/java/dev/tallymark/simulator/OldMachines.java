@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 
 /**
  * All machines of a site go back to one earlier moment, with no {@code restore}. Its line is up, so
- * it must take nothing, and serve again when its newer disks are brought back.
+ * it must take nothing, and serve again when its newer disks are brought back. Only if the catalog
+ * has every entry that it lacks may it go on, and then with just the log that it had.
  */
 final class OldMachines {
   private final Cluster cluster;
@@ -41,17 +42,28 @@ final class OldMachines {
     return true;
   }
 
-  /** The machines that still lead the site, or are down. */
+  /** The machines that lead the site without all that it has committed, or are down. */
   Stream<String> unnoticed() {
     return depot.machines().stream()
-        .filter(machine -> !machine.isUp() || machine.node().depot().log().leads())
+        .filter(
+            machine ->
+                !machine.isUp()
+                    || (leads(machine) && !depot.isAllOn(FakeDisk.viewOf(machine.disk().copy()))))
         .map(machine -> machine.name() + " " + (machine.isUp() ? machine.node().health() : ""));
   }
 
   void bringNewerDisks() {
     Violation.check(unnoticed().findAny().isEmpty(), "an old copy stays stopped", depot.name());
+    if (depot.machines().stream().anyMatch(OldMachines::leads)) {
+      tell.accept(depot.name() + " has caught up from the catalog");
+      return;
+    }
     tell.accept(depot.name() + " gets its newer disks");
     startFrom(newer);
+  }
+
+  private static boolean leads(Machine<Node.AtDepot> machine) {
+    return machine.node().depot().log().leads();
   }
 
   private Map<String, FakeDisk.Copy> copies() {

@@ -365,6 +365,22 @@ class RestoredSiteTest {
     assertThat(health("d000-a")).asString().contains("old copy");
   }
 
+  /** The simulator's seed 20029603. */
+  @Test
+  void unlessTheCatalogHasAllThatTheyLackAndTheyGoOnWithTheSameLog() {
+    FakeDisk.Copy old = closeAheadAndBackUp();
+    fleet.member("d000-a").call(node -> node.setClock(OptionalLong.empty(), _ -> {}));
+    fleet.world.run(15_000);
+    var log = fleet.member("d000-a").node().log();
+    var end = log.prefix(log.length());
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    site("d000").forEach(member -> fleet.member(member).start());
+    fleet.world.run(15_000);
+
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+    assertThat(fleet.member("d000-a").node().log().prefix(end.position())).isEqualTo(end);
+  }
+
   @Test
   void andTheyStopOnceALineThatWasDownIsBack() {
     FakeDisk.Copy old = backUp();
