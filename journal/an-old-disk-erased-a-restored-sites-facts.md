@@ -62,3 +62,5 @@ A spare that had restarted also set acknowledged facts aside with no warning.
 **What is left.** If none of the three signs shows, the two copies look just like a live log and an old disk. The shorter then gives way. That takes a snapshot with no mark, with the later term, that has expired every time that the live log has reached. Its facts count as expired, so they are not set aside, and no node warns. `aSnapshotThatHasExpiredEveryTimeOfTheLiveLogShouldNotReplaceIt` is marked as a known bug for it.
 
 **Tried by a tester.** On real processes under load, 194 kills, pauses and single empty or old disks, some with the tally nodes down or a member of the earlier build, and 29 power cuts or full disks lost no fact, and all healed unaided. That was before the last fix, whose two cases were then run again: the site stopped with 503 and cut nothing off the live log, and the spare warned. Twelve more empty or old disks under a retention healed unaided; the operator's way out of the stop was not tried.
+
+**Tried by a tester.** The runbook's way out was then followed, with the old backup in the replica: the site served 2 s after its start, with all 100 facts and none of the abandoned ones, and answers went on. At a site with a spare, with the backup in the owner, the other two nodes kept serving, and all 100 were there after the same steps.

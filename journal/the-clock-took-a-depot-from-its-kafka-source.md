@@ -15,3 +15,5 @@
 **Tried by a tester.** The first case holds, also after a restore with the source down, and the other depots are still handed over. A second source of the same depot with `--closes none` and the same group clears the note, though, so each should have its own group.
 
 A tester of this fix found that a second source of the same group, with other topics and `--closes none`, cleared the note. The note now holds a digest of the topics, and only a source of those clears it (`KafkaRestoreIT`).
+
+**Tried by a tester.** After a restore, a source with `--closes none` left the note alone if it read another topic, or one topic more, and `depot clock wall` was refused. The source of the same topics cleared it, and the command was then taken.

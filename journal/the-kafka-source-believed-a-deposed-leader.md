@@ -18,3 +18,5 @@ A first fix only took the furthest end of all replicas. No scan was closed over,
 **Cost.** The source calls each broker that has a replica, twice a second. It neither reads nor closes while a replica in sync is out of reach. Closes wait for 35 s and the grace when a leader is deposed without knowing it. A producer with a longer `request.timeout.ms` needs a longer `--grace`.
 
 **Tried by a tester.** The first case holds, and no scan was late when the leader was killed or stopped. But a producer with Kafka's default settings is held at the deposed leader for 30 s, and the source closed over about 125 of its scans in both runs, with a false alert in the one that looked for it. A follower that was silent and out of sync, but not fenced, also kept closes still for as long as that lasted, in both runs. With both of those fixed, in one run each, no scan was late: closes stood still for about 80 s around a deposed leader that also coordinated the group, and went on after about 85 s with the follower still silent.
+
+**Tried by a tester.** With the last leader asked at its last address, closes went on about 50 s after it was deposed, and no scan was late then, nor with a killed or paused leader, three ordinary elections or a rolling restart of the brokers. But a deposed leader that was also paused for 7 s was forgotten, and its 35 s ended early. In both such runs about 125 scans were closed over, with a false alert.
