@@ -20,3 +20,7 @@ A first fix only took the furthest end of all replicas. No scan was closed over,
 **Tried by a tester.** The first case holds, and no scan was late when the leader was killed or stopped. But a producer with Kafka's default settings is held at the deposed leader for 30 s, and the source closed over about 125 of its scans in both runs, with a false alert in the one that looked for it. A follower that was silent and out of sync, but not fenced, also kept closes still for as long as that lasted, in both runs. With both of those fixed, in one run each, no scan was late: closes stood still for about 80 s around a deposed leader that also coordinated the group, and went on after about 85 s with the follower still silent.
 
 **Tried by a tester.** With the last leader asked at its last address, closes went on about 50 s after it was deposed, and no scan was late then, nor with a killed or paused leader, three ordinary elections or a rolling restart of the brokers. But a deposed leader that was also paused for 7 s was forgotten, and its 35 s ended early. In both such runs about 125 scans were closed over, with a false alert.
+
+The wait now ends early only if that broker has replied and no longer claims to lead, so a pause of it changes nothing (`producersGetTheTimeToGiveUpOnIt`).
+
+**What is left,** by reading and with no test. A source that starts just after a leader was deposed may never see it, and then waits only for its grace. So does one whose old leader is silent from the first. Give `--grace` more than the producers' `request.timeout.ms`.

@@ -62,7 +62,7 @@ final class LeaderLogs {
    */
   private static final long PRODUCERS_PATIENCE_NANOS = Duration.ofSeconds(35).toNanos();
 
-  private record PartitionEpoch(TopicPartition partition, int epoch) {}
+  private record Reign(TopicPartition partition, int epoch, int leader) {}
 
   /** A partition as one broker knows it, with the brokers that that one takes to be alive. */
   private record View(PartitionMetadata state, Map<Integer, Node> alive) {
@@ -95,7 +95,7 @@ final class LeaderLogs {
   private final Map<Integer, Node> claimants = new HashMap<>();
 
   /** When each deposed leader that still goes on was first seen, by the steady clock. */
-  private final Map<PartitionEpoch, Long> deposedSince = new HashMap<>();
+  private final Map<Reign, Long> deposedSince = new HashMap<>();
 
   LeaderLogs(Brokers brokers) {
     this.brokers = brokers;
@@ -122,15 +122,19 @@ final class LeaderLogs {
         .anyMatch(since -> nowNanos - since < PRODUCERS_PATIENCE_NANOS);
   }
 
-  private void noteDeposed(List<View> claims, Map<TopicPartition, View> latest) {
-    var deposed = new HashSet<PartitionEpoch>();
+  private void noteDeposed(
+      List<View> claims, Map<TopicPartition, View> latest, Set<Integer> replied) {
+    var deposed = new HashSet<Reign>();
     for (View claim : claims) {
       TopicPartition partition = claim.state.topicPartition;
       if (!claim.state.leaderId.equals(requireNonNull(latest.get(partition)).state.leaderId)) {
-        deposed.add(new PartitionEpoch(partition, claim.state.leaderEpoch.orElse(-1)));
+        deposed.add(
+            new Reign(
+                partition, claim.state.leaderEpoch.orElse(-1), claim.state.leaderId.orElseThrow()));
       }
     }
-    deposedSince.keySet().retainAll(deposed);
+    // One that has only missed a call still holds its producers.
+    deposedSince.keySet().removeIf(one -> replied.contains(one.leader) && !deposed.contains(one));
     deposed.forEach(one -> deposedSince.putIfAbsent(one, System.nanoTime()));
   }
 
@@ -181,7 +185,7 @@ final class LeaderLogs {
         || !views.values().stream().allMatch(it -> replied.containsAll(it.inSync()))) {
       throw new NetworkException("a replica that may be the leader did not reply");
     }
-    noteDeposed(claims, views);
+    noteDeposed(claims, views, replied);
     return views;
   }
 

@@ -82,6 +82,7 @@ class LeaderLogsTest {
     named = ALL.subList(1, 3);
     long before = System.nanoTime();
     var _ = ends();
+    reachable.remove(0);
     var _ = ends();
     assertThat(logs.mayHoldProducersUp(before + Duration.ofSeconds(30).toNanos())).isTrue();
     assertThat(logs.mayHoldProducersUp(System.nanoTime() + Duration.ofSeconds(40).toNanos()))
