@@ -79,3 +79,16 @@ Someone who wrote none of the changes read every Java test that lost a line betw
 | `KafkaReplicasIT` | a third record, from a producer that is not idempotent, must arrive | stricter |
 | `OldDiskAfterRestoreTest` | `aRestoredLogGoesOnInANewEpoch` has a case of its own | as strict. The case that it called still runs with its parameters |
 | `CutOffPagesIT`, `QuestionsAcrossTablesTest`, `StoreWitnessTest`, `SinksTest` | more assertions, and fewer marks on old cases | stricter |
+
+## Two changes to the simulator's checks, read a second time
+
+Someone who wrote neither change read both, with their callers.
+
+**`OldMachines` at fdca40f2 is as strict about data.** The one outcome that it newly allows is a leader whose disk has the whole committed log, by its digest. A commit on top of an older log still breaks "a depot's log has one history", and every machine must still serve in the end.
+It does not ask where the missing entries came from. One count is looser: "sites on old machines" now includes a site that caught up, so `DrillsTest` could pass although no site had stopped and got its newer disks. Counting only those that got them would mend that.
+
+**`VersionModels` at 3fa3308f accepts less than at 2643a939,** and drops only the demand for rows that were final at the start. It demands more than at f5929b0c, but **is looser than that form in one corner.**
+If the waiting table derives a row by the start and again after it, the row is accepted even if the second derivation rests on a fact from after that table's end, which is never handed over.
+A trial test showed it: scans at 1 and 32, a window that goes from 20 to 5 at 30, and a version from 40 to 60. The row was final at 21 and at 37, and is accepted.
+The mend is to accept it only if the waiting table gives it after the start from the facts up to its own end. In a trial that refused the row, and the other cases of `VersionModelsTest` passed. No campaign was run with it.
+A true second derivation under such a table is accepted and not demanded, so its loss would be missed, as in both earlier forms.
