@@ -52,14 +52,16 @@ final class OldMachines {
         .map(machine -> machine.name() + " " + (machine.isUp() ? machine.node().health() : ""));
   }
 
-  void bringNewerDisks() {
+  /** Says whether it had to. */
+  boolean bringNewerDisks() {
     Violation.check(unnoticed().findAny().isEmpty(), "an old copy stays stopped", depot.name());
     if (depot.machines().stream().anyMatch(OldMachines::leads)) {
       tell.accept(depot.name() + " has caught up from the catalog");
-      return;
+      return false;
     }
     tell.accept(depot.name() + " gets its newer disks");
     startFrom(newer);
+    return true;
   }
 
   private static boolean leads(Machine<Node.AtDepot> machine) {

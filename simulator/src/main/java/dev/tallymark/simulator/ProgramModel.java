@@ -158,6 +158,19 @@ final class ProgramModel {
         List.of(start, through), _ -> finalThrough(compiled.plan(), firstFact, start, through));
   }
 
+  /** The same, from only the facts up to a time. */
+  Set<Row> givenBetween(long start, long through, long lastFact) {
+    Compiler.Compiled compiled = planFrom(start);
+    var cut =
+        new Cut(
+            new Roster(cluster.depots().keySet()),
+            Revisions.schema(version.schemaRevision()).streams().size(),
+            Math.min(horizon(), through),
+            (_, _) -> through);
+    long firstFact = Math.max(since, compiled.lookBack().earliest());
+    return run(compiled.plan(), firstFact, factsThrough(lastFact), cut, stamp -> stamp > start);
+  }
+
   private Compiler.Compiled planFrom(long start) {
     var startPoint =
         new StartPoint(start, since == 0 ? OptionalLong.empty() : OptionalLong.of(since));

@@ -497,8 +497,9 @@ public final class Simulation {
       world.run(10_000);
       await("a site on old machines stops once it hears a tally node", 0, old::unnoticed);
       world.run(dice.upToOneOf(0, 15_000));
-      old.bringNewerDisks();
-      seen.put("sites on old machines", 1L);
+      if (old.bringNewerDisks()) {
+        seen.put("sites on old machines", 1L);
+      }
     }
   }
 

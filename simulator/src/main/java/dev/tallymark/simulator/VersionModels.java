@@ -169,7 +169,9 @@ final class VersionModels {
     }
     for (Stretch one : earlier.reversed()) {
       if (one.model.givenBetween(start, until).contains(row)) {
-        return one.model.coveredBy(start).contains(row) || !wasFinalAtTheStart(row, lineage());
+        return one.model.coveredBy(start).contains(row)
+            ? one.model.givenBetween(start, until, one.through).contains(row)
+            : !wasFinalAtTheStart(row, lineage());
       }
       if (one.model.givenBetween(one.after, one.through).contains(row)) {
         return false;

@@ -110,6 +110,15 @@ class VersionModelsTest {
     assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isTrue();
   }
 
+  @Test
+  void butNotFromAFactAfterThatTablesEnd() {
+    scan(1);
+    scan(32);
+    put("quota", 30, "P", 5L);
+
+    assertThat(modelsBetween(40, 60).isInTenure(ROW, 1)).isFalse();
+  }
+
   private void scan(long at) {
     requireNonNull(cluster.depots().get("d000"))
         .facts()
