@@ -369,6 +369,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`why` derived a row that a lost fact had refuted](why-derived-a-row-that-a-lost-fact-had-refuted.md)
 - [The Kafka source believed a leader that had been deposed](the-kafka-source-believed-a-deposed-leader.md)
 - [A stand-in put both twins of a shard on one machine](a-stand-in-put-both-twins-on-one-machine.md)
+- [A move that kept a dead twin did not end (open)](a-move-that-kept-a-dead-twin-did-not-end.md)
 - [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
 - [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)

@@ -92,3 +92,5 @@ If the waiting table derives a row by the start and again after it, the row is a
 A trial test showed it: scans at 1 and 32, a window that goes from 20 to 5 at 30, and a version from 40 to 60. The row was final at 21 and at 37, and is accepted.
 The mend is to accept it only if the waiting table gives it after the start from the facts up to its own end. In a trial that refused the row, and the other cases of `VersionModelsTest` passed. No campaign was run with it.
 A true second derivation under such a table is accepted and not demanded, so its loss would be missed, as in both earlier forms.
+
+Both mends have since been made as that reader wrote them, and the trial test is now `butNotFromAFactAfterThatTablesEnd`.

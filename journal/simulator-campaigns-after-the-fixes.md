@@ -42,6 +42,7 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 | fcf4a3b6 | 628600, 2028600, 10028600, 20028600 | 1,215 | 0 | 2.32 s |
 | b8b068f8 | 628950, 2028950, 10028950, 20028950 | 942 | 1: seed 2029108 ran out of time (20) | 2.43 s |
 | c12fa609 | 629200, 2029200, 10029200, 20029200 | 334 | 0 | 2.83 s |
+| 9be22842 | 629300, 2029300, 10029300, 20029300 | 2,000 | 1: seed 20029603 (21) | not measured |
 
 1. **The product, open in part.** Rules that are accepted alone could not be planned beside their predecessor or with an end: too complex, or blinded and open values in one column. The replacement, table or deploy gets 422, and nothing changes. See [W3](w3-a-shorter-window-lost-alerts.md).
 2. The simulator drew a late starter without the compiler's budget, and took over two minutes on it.
@@ -63,5 +64,6 @@ The CPU is that of the whole process on an overloaded machine, with about 270 s 
 18. **The product, fixed:** [machines that went back to before their log was registered acknowledged a fact](d7-a-restored-site-acknowledged-facts.md#machines-that-are-rolled-back-while-their-line-is-up).
 19. **The product, not seen from 4899af06 on:** the guard against the plans of earlier builds suspended a program whose plan is right (seeds 627136, 627231, 2027038, 2027156 and 20027109). By reading, the other planner had left its local work at the depots, and the guard compares its waits only with those of a plan for the shards.
 20. **The product, open in part:** [some runs take long to plan](each-start-planned-costly-runs-again.md#what-is-left). The machine had a load of 50 to 100 on 32 cores. A replay of 2029108 was stopped after 170 s, so its answers have not been judged.
+21. The drill demanded that a site on old machines stops, although it had [caught up from the catalog](a-backup-after-a-close-ahead-was-an-old-copy.md) to the very log that it had had. The check is replaced, and the seed passes.
 
-The next unused seeds are 629300, 2029300, 10029300 and 20029300.
+The next unused seeds are 629800, 2029800, 10029800 and 20029800.

@@ -1,6 +1,6 @@
 # Where the known bugs stand
 
-A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run seven times on a busy machine, once at each of seven commits. The table has five of those runs. All 141 also held at cb25f974. A few more fixes followed the last run, at c12fa609.
+A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run nine times on a busy machine, once at each of nine commits. The table has five of those runs. All 141 also held at cb25f974 and at 98450535. SCRIPTS2
 
 | id | state | at 3d495b83 | at 296679a9 | at 1889762b | at a9e5d6fb | at c12fa609 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. A
 | W16 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
 | W17 | fixed | 4 held | 4 held | 4 held | 4 held | 4 held |
 | W18 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
-| D1 | fixed, but for a site with two empty members and no spare to tell, in a fleet that has lost its catalog too | 2 held | 2 held | 2 held | 2 held | 2 held |
+| D1 | fixed, but for a site with two empty members and no spare to tell, in a fleet that has lost its catalog and both `run/` directories too | 2 held | 2 held | 2 held | 2 held | 2 held |
 | D2 | fixed | 1 held | 1 held | 1 held | 1 held | 1 held |
 | D3 | fixed | 3 held | 3 held | 3 held | 3 held | 3 held |
 | D4 | fixed | 2 held | 2 held | 2 held | 2 held | 2 held |
@@ -88,20 +88,35 @@ At f5929b0c, four testers who wrote none of the product each attacked a part of 
 Others then attacked each fix for about half an hour, and reported 17 more. Most of those were cases that a fix had left open, and at least five were caused by a fix. Each entry says who found its bug, and what a tester tried against its fix.
 
 The worst were [an old disk that erased a restored site's facts](an-old-disk-erased-a-restored-sites-facts.md), [alerts that a `start` lost after a shorter table](w3-a-start-after-a-shorter-table-lost-alerts.md), [a question that skipped answers](a-question-skipped-answers-after-a-table.md), and three ways in which the Kafka source closed over records.
+
+At 2643a939, four new testers did the same, and reported 13 new finds. Eight more then attacked the fixes, and reported 20, of which at least five were caused by a fix. All 33 are fixed, a few only in part, as their entries say.
+The worst were [a command's abandoned try that deleted a later program](an-abandoned-try-undid-a-later-change.md), [depots that closed by the clock over their clients' backlog](a-listed-depot-closed-by-the-clock.md), [a deposed Kafka leader](the-kafka-source-believed-a-deposed-leader.md), [a removal that took a shard's last copy](a-planned-removal-could-take-the-last-copy.md) and [one column's values that passed for another's](a-lost-addition-to-the-schema-lent-its-values.md).
+
 **New testers have found new bugs every time, so more are likely.** These leads were not followed up:
 
+- A spare that holds an expired log from an abandoned time looks warm, and may halt when it is recruited.
+- Facts that are set aside are kept until the newest of their batch expires, so some outlast the retention.
+- `up --host` for two hosts in one directory could make a moved node take itself for the old machine.
+- `resume?quotas=N` of a running program after a write-off makes it forget the lost site's facts, where a change of priority gets 422.
+- `remove-node` in the middle of a move does not keep twins on different hosts.
+- The schema accepts a static relation named `tick`, for good, and new programs that use ticks then get 422.
+- `SiteBackup.puttingBack` does not mark a disk that was copied by hand if its saved pair lacks that node.
+- A lost addition to the schema that only a depot of the earlier build has is not noticed beforehand.
+- `why` of a row that a program with a `start` still owes can get 422, as being of a version that is not remembered.
+- A Kafka source on a slow line might keep starting over from its last commit. Its new requests to brokers have not been tried with SASL or TLS.
+- The last page of `/rows` can carry an older `through` than its node has. `export` copes with that.
 - `backup` once gave up connecting after 3 s, on an overloaded machine.
 - A call at a depot that has just started may wait for the catalog twice, and so take about 6 s.
 
-A second reader found the new rule of `VersionModels` and of `history.py` for tables before a start [not quite as strict as before](w3-a-start-after-a-shorter-table-lost-alerts.md), in two corners. [That of `VersionModels` is mended.](the-simulator-excused-rows-for-unread-tables.md) [So is that of `history.py`.](checks-from-outside-a-fourth-time.md#what-the-check-had-let-pass)
+The two checks that had become looser about tables before a start are [strict again](checks-from-outside-a-fourth-time.md), and each has had a second reader.
 
 ## What has not been checked
 
-- **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the fixes that the last attacks led to.
+- **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the last few fixes: the wait for a deposed Kafka leader that misses a call, the limit on a site's report of its tail, the old lane of a program with no progress, and the guards after a new text.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
-- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 28,000 new seeds on many commits, and we want 50,000 on the last. One of the latest 3,594 failed, by taking too long to plan.
-  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed, as is `hop`. [The latest runs](checks-from-outside-a-third-time.md) have an entry of their own.
-- **Three failures of the tests have no fix.** At a load of 190 on 32 cores, `RunawayIT` once waited over its 120 s for `ticks` to be suspended. Under less load those suspensions took 47 s at f5929b0c and 48 s after the later fixes. On an overloaded machine, seed 20000015 of `DrillsTest` once took over its 120 s; it needs 33 s of CPU. And the JVM of `MutantsTest` once crashed in its compiler, in `PhiNode::Ideal`, which matches the bug JDK-8376104 of the JDK 25.0.3 that we use.
+- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 30,000 new seeds on many commits, and we want 50,000 on the last. One of the latest 2,000 failed, on a drill that a fix had made wrong.
+  [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed, as is `hop`. [Later runs](checks-from-outside-a-third-time.md) and [the latest](checks-from-outside-a-fourth-time.md) have entries of their own. The run with 100 depots was not repeated after the last two sets of fixes.
+- **Two failures of the tests have no fix, and a third has only a way round.** At a load of 190 on 32 cores, `RunawayIT` once waited over its 120 s for `ticks` to be suspended. Under less load those suspensions took 47 s at f5929b0c and 48 s after the later fixes. On an overloaded machine, seed 20000015 of `DrillsTest` once took over its 120 s; it needs 33 s of CPU. And the JVM of `MutantsTest` once crashed in its compiler, in `PhiNode::Ideal`, which matches the bug JDK-8376104 of the JDK 25.0.3 that we use. That bug is in code that we understand to run only after escape analysis, so the simulator's tests now do without that. We could not reproduce the crash, and so cannot show that it helps.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
 
 The last changes to checks have had [a second reader](#second-readings-of-the-last-changes-to-checks). The changes to the promise check's `handed_over`, `owed`, `questions` and `nothing_withdrawn` were read, and are sound.
