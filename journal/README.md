@@ -356,6 +356,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The checks from outside, a second time](checks-from-outside-a-second-time.md)
 - [The checks from outside, a third time](checks-from-outside-a-third-time.md): what the promise check had let pass, and writers that race closes.
 - [The checks from outside, a fourth time](checks-from-outside-a-fourth-time.md): tables before a start, and columns that need not leave a depot.
+- [The long checks at the end of the round](long-checks-at-the-end-of-the-round.md): power cuts, the differential comparison and 20 scenarios, on a new seed.
 - [Q1: a question was done without its answers](q1-a-question-was-done-without-its-answers.md): a stream that a depot's log does not mention is closed as far as its others.
 - [Q1: a question was empty while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md)
 - [Where the known bugs stand](where-the-known-bugs-stand.md)
