@@ -18,4 +18,4 @@ Every run is listed. Each ran once, with the new seed 1101, and no check was cha
 - For lack of time, 13 scenarios: `starts`, `quotas`, `spill`, `backlog`, `rewrites`, `midway`, `burst`, `deadlines`, `priorities`, `sharing`, `reasons`, `splits` and `interface`. `bin/test` runs the last two.
 - `bin/test`, the README's other command, in the fresh clone. The full suite is run apart from these checks.
 - The other long checks: `promises`, `forgeries`, `depot-model`, `no-barrier` and `hundred-depots`.
-- The four runs of campaigns drew few kinds of fault. No differential run emptied a disk or put one back in time. The power cuts did not hit one member alone, or just the tally nodes all together.
+- The four runs of campaigns drew few kinds of fault. Only the differential run with expiry emptied a tally node's disk, once, and none put a disk back in time. The power cuts did not hit one member alone, or just the tally nodes all together.
