@@ -92,3 +92,25 @@ If the waiting table derives a row by the start and again after it, the row is a
 A trial test showed it: scans at 1 and 32, a window that goes from 20 to 5 at 30, and a version from 40 to 60. The row was final at 21 and at 37, and is accepted.
 The mend is to accept it only if the waiting table gives it after the start from the facts up to its own end. In a trial that refused the row, and the other cases of `VersionModelsTest` passed. No campaign was run with it.
 A true second derivation under such a table is accepted and not demanded, so its loss would be missed, as in both earlier forms.
+
+## After the last fixes
+
+Someone who wrote none of the product's code ran the promise check again, unchanged, with its default durations and new seeds. Three fleets ran at a time, with a load of 38 to 203 on 32 cores. Every run is listed, and none was repeated.
+No run found a lost fact, and the present check found no false or missing answer.
+
+| build | scenario and seed | result |
+| --- | --- | --- |
+| 735d665b, before the last fixes | `restores` 1021, `moves` 1022, `connectors` 1023, `disks` 1024, `upgrade` from 08e68a77 1025, `roster` 1026, `disks-expiry` 1027, `races-disks` 1028 | no finding |
+| 735d665b | `roster-expiry` 1029 | **failed:** no node took the place of a dead twin within 90 s (H4) |
+| 9fbc1e40 | `starts` 1030, `versions` 1031, `unusual` 1032, `write-off` 1033, `no-handover` 1035, `clocks` 1036, `restores` 1037, `retention` 1038, `unusual-expiry` 1039, `secure` 1040, `columns` 1041 | no finding |
+| 9fbc1e40 | `versions`, `retention`, `wall` and `memory` 1034, with the check as first written for 08e68a77 | **failed:** 46, 38, 28 and 165 rows. [The same program as before](#the-rows-that-the-first-check-reports) found that a replaced version had handed over each. There was no other finding |
+
+**The dead twin.** The shard ran on t1 and t2, and t0 was free. t2 was killed. 16 s later, before t0 would have stood in, one of the check's random moves put the shard on t0 and the dead t2.
+That move could not end without t2, so t1 stayed `leaving`, and `Understudy` offers no node that still has the shard. Both live nodes ran it, and `progress` went on. The move ended once t2 was back.
+H4 speaks of a free node, and none was left, but the check demands a replacement all the same. Neither the product nor the check was changed for these runs, so **the scenarios `roster` and `roster-expiry` can fail so again.**
+A script made just that kill and that move, without load, once for each build. At 9fbc1e40 and at 08e68a77 the dead node was still a twin after 45 s. Without the move, at 9fbc1e40, it was replaced after 21 s.
+
+**Not run,** for lack of time: `wall`, `memory`, `dates`, `history`, `limits`, `races`, `races-wall`, `unusual-dates`, `large`, `pair`, `calm` and the self-test of the present check.
+Of the scenarios at 735d665b, only `restores` ran again at 9fbc1e40. A later change to the Kafka source's `LeaderLogs` is in no run.
+
+**Not exercised:** S4 in any run of the present check, and at 9fbc1e40 also C1 to C4, C6, H7, H8 and H10.
