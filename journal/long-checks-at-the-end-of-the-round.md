@@ -1,7 +1,7 @@
 # The long checks at the end of the round
 
 Someone who wrote none of the product's code ran these, two fleets at a time, with a load of about 40 to 120 on 32 cores.
-Every run is listed. Each ran once, with the new seed 1101, and no check was changed. **None failed.**
+Every run is listed. Each ran once, with the new seed 1101, and no check was changed. None of these failed, but [a later run](#four-more-scenarios-on-the-last-code) did.
 
 | build | seed | check | result |
 | --- | --- | --- | --- |
@@ -19,3 +19,10 @@ Every run is listed. Each ran once, with the new seed 1101, and no check was cha
 - `bin/test`, the README's other command, in the fresh clone. The full suite is run apart from these checks.
 - The other long checks: `promises`, `forgeries`, `depot-model`, `no-barrier` and `hundred-depots`.
 - The four runs of campaigns drew few kinds of fault. Only the differential run with expiry emptied a tally node's disk, once, and none put a disk back in time. The power cuts did not hit one member alone, or just the tally nodes all together.
+
+## Four more scenarios, on the last code
+
+One of the authors then ran four of those 13 on the product as it is at c485757b, with the same seed. `midway`, `rewrites` and `priorities` passed, and the six forgeries of the last were caught.
+
+**`starts` failed,** at a load of 191 on 32 cores: some facts had not expired 60 s after the faults. No answer was wrong or missing, and the record was not kept.
+We ran it once more to get a record, at a load of 4, and it passed. That points to the overload, under which its recoveries took up to 23 s and not 3, but **does not prove the cause**. The scenario is unchanged.

@@ -1,6 +1,6 @@
 # Where the known bugs stand
 
-A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run nine times on a busy machine, once at each of nine commits. The table has five of those runs. All 141 also held at cb25f974 and at 98450535. SCRIPTS2
+A review of 08e68a77 listed 65 bugs, with 141 reproductions on real processes. All of those have run nine times on a busy machine, once at each of nine commits. The table has five of those runs. All 141 also held at cb25f974, at 98450535 and at 9fbc1e40. One change to the product followed that last run, in the Kafka source.
 
 | id | state | at 3d495b83 | at 296679a9 | at 1889762b | at a9e5d6fb | at c12fa609 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -114,7 +114,7 @@ The two checks that had become looser about tables before a start are [strict ag
 
 - **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the last few fixes: the wait for a deposed Kafka leader that misses a call, the limit on a site's report of its tail, the old lane of a program with no progress, and the guards after a new text.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
-- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 30,000 new seeds on many commits, and we want 50,000 on the last. One of the latest 2,000 failed, on a drill that a fix had made wrong.
+- **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 30,000 new seeds on many commits, and we want 50,000 on the last. Only 600 ran on the last product. One of the 2,000 before them failed, on a drill that a fix had made wrong.
   [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed, as is `hop`. [Later runs](checks-from-outside-a-third-time.md) and [the latest](checks-from-outside-a-fourth-time.md) have entries of their own. The run with 100 depots was not repeated after the last two sets of fixes.
 - **Two failures of the tests have no fix, and a third has only a way round.** At a load of 190 on 32 cores, `RunawayIT` once waited over its 120 s for `ticks` to be suspended. Under less load those suspensions took 47 s at f5929b0c and 48 s after the later fixes. On an overloaded machine, seed 20000015 of `DrillsTest` once took over its 120 s; it needs 33 s of CPU. And the JVM of `MutantsTest` once crashed in its compiler, in `PhiNode::Ideal`, which matches the bug JDK-8376104 of the JDK 25.0.3 that we use. That bug is in code that we understand to run only after escape analysis, so the simulator's tests now do without that. We could not reproduce the crash, and so cannot show that it helps.
 - **The promise check as it was first written still fails,** on the rows that [W3](w3-a-shorter-window-lost-alerts.md) hands over and on nothing else. That entry shows why no product can pass it and also give those rows.
