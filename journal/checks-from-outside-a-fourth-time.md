@@ -93,9 +93,8 @@ A trial test showed it: scans at 1 and 32, a window that goes from 20 to 5 at 30
 The mend is to accept it only if the waiting table gives it after the start from the facts up to its own end. In a trial that refused the row, and the other cases of `VersionModelsTest` passed. No campaign was run with it.
 A true second derivation under such a table is accepted and not demanded, so its loss would be missed, as in both earlier forms.
 
-<<<<<<< HEAD
 Both mends have since been made as that reader wrote them, and the trial test is now `butNotFromAFactAfterThatTablesEnd`.
-=======
+
 ## After the last fixes
 
 Someone who wrote none of the product's code ran the promise check again, unchanged, with its default durations and new seeds. Three fleets ran at a time, with a load of 38 to 203 on 32 cores. Every run is listed, and none was repeated.
@@ -117,4 +116,3 @@ A script made just that kill and that move, without load, once for each build. A
 Of the scenarios at 735d665b, only `restores` ran again at 9fbc1e40. A later change to the Kafka source's `LeaderLogs` is in no run.
 
 **Not exercised:** S4 in any run of the present check, and at 9fbc1e40 also C1 to C4, C6, H7, H8 and H10.
->>>>>>> integration

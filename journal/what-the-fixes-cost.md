@@ -72,3 +72,17 @@ The same runs show costs that the earlier tables have no rows for, so we cannot 
 | depots, MiB | 956 (932 to 968) | 1,156 (1,108 to 1,159) |
 | tally nodes' heap, MiB | 1,044 (1,025 to 1,046) | 1,949 (1,939 to 1,955) |
 | tally nodes' disk, MiB | 531 (529 to 532) | 978 (885 to 1,076) |
+
+## After the last fixes
+
+The same benchmark, three runs of each commit in turn. Every answer that it checked was right. The ranges of the p99 wait and of the CPU overlap.
+
+| median of three | 08e68a77 | 9fbc1e40 |
+| --- | ---: | ---: |
+| `missing`, p50 wait, ms | 11.8 | 16.4 |
+| `missing`, p99 wait, ms | 17.6 | 21.9 |
+| from a close to `progress`, p50, ms | 8.1 | 13.5 |
+| acknowledgement, p50 / p99, ms | 3.5 / 10.2 | 3.9 / 14.2 |
+| backfill of `missing_unless_contained`, s | 21.8 | 27.9 |
+| tally nodes' memory / heap / disk, MiB | 3,815 / 1,011 / 530 | 4,674 / 1,953 / 1,144 |
+| CPU, s | 661 | 738 |
