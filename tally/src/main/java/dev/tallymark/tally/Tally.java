@@ -15,6 +15,7 @@ import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
 import java.util.List;
@@ -220,6 +221,14 @@ public interface Tally {
   /** Calls back once, and says whether the schema may gain its last addition. */
   default void checkAddition(SchemaChanges next, Consumer<LostAdditions.Objections> done) {
     done.accept(LostAdditions.Objections.NONE);
+  }
+
+  /**
+   * Calls back once, with the sites that may be off and that these runs of a program might need.
+   */
+  default void findSwitchedOff(
+      Deployment program, List<Deployment> runs, Consumer<SwitchedOffSites> done) {
+    done.accept(SwitchedOffSites.NONE);
   }
 
   /** Gives programs and static relations new versions. */

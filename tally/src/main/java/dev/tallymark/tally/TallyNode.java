@@ -34,6 +34,7 @@ import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Lacks;
@@ -287,6 +288,12 @@ public final class TallyNode implements Tally {
   @Override
   public boolean isKnownToBeRemoved(Deployment program) {
     return witnesses.haveSeenRemoved(program.origin());
+  }
+
+  @Override
+  public void findSwitchedOff(
+      Deployment program, List<Deployment> runs, Consumer<SwitchedOffSites> done) {
+    replacements.findSwitchedOff(program, runs, done);
   }
 
   @Override

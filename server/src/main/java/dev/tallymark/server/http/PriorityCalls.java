@@ -74,8 +74,7 @@ final class PriorityCalls {
             move(session, lane, isFirst, program, run, SwitchedOffSites.NONE);
           } else {
             session.<SwitchedOffSites>await(
-                (machines, done) ->
-                    machines.role().replacements().findSwitchedOff(program, uncovered, done),
+                (machines, done) -> machines.role().findSwitchedOff(program, uncovered, done),
                 off -> move(session, lane, isFirst, program, run, off));
           }
         });

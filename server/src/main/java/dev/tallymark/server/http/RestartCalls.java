@@ -67,8 +67,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                   resume.accept(SwitchedOffSites.NONE);
                 } else {
                   session.<SwitchedOffSites>await(
-                      (machines, done) ->
-                          machines.role().replacements().findSwitchedOff(program, runs, done),
+                      (machines, done) -> machines.role().findSwitchedOff(program, runs, done),
                       resume::accept);
                 }
               });
