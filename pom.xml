@@ -11,6 +11,7 @@
 
   <modules>
     <module>console</module>
+    <module>input</module>
     <module>language</module>
     <module>analyzer</module>
     <module>seal</module>

@@ -14,6 +14,7 @@ class ModuleOrderTest {
   /** Each module may use those on earlier lines, and none beside it or after it. */
   private static final List<List<String>> ORDER =
       List.of(
+          List.of("input"),
           List.of("language", "seal", "client"),
           List.of("analyzer", "oracle", "connect"),
           List.of("engine"),

@@ -1,0 +1,161 @@
+package dev.tallymark.input;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table in delimited text, with or without a header. Where all columns are symbols, no type shows
+ * that a title or a total is not data. So a row that looks like one is refused.
+ */
+final class CsvTable implements RowReader {
+  private static final int MAX_TITLE_ROWS = 100;
+  private static final String IF_DATA =
+      "If it is data, put a header with the columns' names above it";
+  private static final Pattern TOTALS =
+      Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?\\t[-\\d.,\\t]*");
+
+  private final Fields fields;
+  private final int required;
+  private final Cells cells;
+  private final ValueParser values;
+  private @Nullable Header header;
+  private long rows;
+  private long firstLine;
+  private String[] last = {};
+  private long lastLine;
+
+  /** Whether the first row has only its first value, and no later row is like it. */
+  private boolean firstRowStandsOut;
+
+  CsvTable(RowText text, Fields fields, ValueParser values) throws IOException {
+    this.fields = fields;
+    required =
+        (int) IntStream.range(0, fields.size()).filter(i -> !fields.get(i).hasDefault()).count();
+    char delimiter = delimiterOf(text);
+    cells = new Cells(text, delimiter);
+    this.values = values.inTextDelimitedBy(delimiter);
+  }
+
+  /** A tab, unless a header shows another, or the rows cannot be whole without another. */
+  private char delimiterOf(RowText text) throws IOException {
+    String first = text.firstLine();
+    long line = Math.max(1, first.lines().count());
+    TextInput.requireUnicode(first, line);
+    Optional<Character> declared = Cells.declaredDelimiter(first);
+    if (declared.isPresent()) {
+      return declared.get();
+    }
+    char ofHeader = Cells.delimitersWithMost(this::isName, first).getFirst();
+    if (Cells.count(this::isName, first, ofHeader) >= Math.max(1, required)) {
+      return ofHeader;
+    }
+    if (fields.size() < 2 || text.opening().contains("\t")) {
+      return '\t';
+    }
+    List<Character> best = Cells.delimitersWithMost(_ -> true, first);
+    if (best.getFirst() != '\t' && (best.size() > 1 || required < 2)) {
+      throw new BadInput(
+          line,
+          "does not show what its delimiter is. Put tabs between the values, or a header with the columns' names above them");
+    }
+    return best.getFirst();
+  }
+
+  @Override
+  public @Nullable Row next() throws IOException {
+    String[] row = cells.next();
+    if (row != null && firstLine == 0) {
+      firstLine = cells.line();
+      if (isHeader(row)) {
+        header = new Header(row, firstLine, fields, values);
+        row = cells.next();
+      }
+    }
+    if (row == null) {
+      requireNoTitleOrTotals();
+      return null;
+    }
+    Row read = header == null ? readByPosition(row, cells.line()) : header.read(row, cells.line());
+    rows++;
+    last = row;
+    lastLine = cells.line();
+    return read;
+  }
+
+  private boolean isName(String cell) {
+    return fields.find(cell) >= 0;
+  }
+
+  private boolean isHeader(String[] row) {
+    return Arrays.stream(row).anyMatch(this::isName) && Header.lacking(row, fields).isEmpty();
+  }
+
+  /** If a row is short, the last columns that have defaults are the ones left out. */
+  private Row readByPosition(String[] row, long line) throws BadInput {
+    requireData(row, line);
+    if (row.length < required || Cells.filledWidth(row) > fields.size()) {
+      throw new BadInput(
+          line,
+          "has %d value%s, and the table has the columns %s, with tabs between them%s"
+              .formatted(
+                  row.length,
+                  row.length == 1 ? "" : "s",
+                  fields.names(_ -> true),
+                  rows == 0 ? ". If it is a title, delete it" : ""));
+    }
+    @Nullable Object[] read = new Object[fields.size()];
+    int optional = row.length - required;
+    for (int column = 0, cell = 0; column < read.length; column++) {
+      if (!fields.get(column).hasDefault() || optional-- > 0) {
+        read[column] = values.ofCell(row[cell++], fields.get(column), line);
+      }
+    }
+    return new Row(line, read);
+  }
+
+  private void requireData(String[] row, long line) throws BadInput {
+    boolean hasOneValue = Cells.filledWidth(row) == 1;
+    if (rows == 0) {
+      firstRowStandsOut = hasOneValue;
+      if (row[0].startsWith("```")) {
+        throw new BadInput(line, "is a Markdown code fence. Delete it, and the one at the end");
+      }
+      if (IntStream.range(0, row.length).anyMatch(i -> fields.find(row[i]) == i)) {
+        throw new BadInput(
+            line,
+            "looks like a header, but does not name "
+                + Header.lacking(row, fields)
+                + ". "
+                + IF_DATA);
+      }
+      return;
+    }
+    if (rows < MAX_TITLE_ROWS && isHeader(row)) {
+      throw new BadInput(
+          firstLine, "is above the header, which is on line " + line + ". Delete the title");
+    }
+    if (rows == 1 && firstRowStandsOut && line > firstLine + 1) {
+      throw title();
+    }
+    firstRowStandsOut &= !hasOneValue;
+  }
+
+  private void requireNoTitleOrTotals() throws BadInput {
+    if (rows > 1 && firstRowStandsOut && required > 1) {
+      throw title();
+    }
+    if (rows > 1 && TOTALS.matcher(String.join("\t", last)).matches()) {
+      throw new BadInput(
+          lastLine, "looks like a row of totals. Delete it, or move it up if it is data");
+    }
+  }
+
+  private BadInput title() {
+    return new BadInput(firstLine, "looks like a title. Delete it. " + IF_DATA);
+  }
+}

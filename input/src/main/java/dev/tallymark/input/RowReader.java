@@ -1,0 +1,49 @@
+package dev.tallymark.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows from delimited text or from JSON. The caller closes the bytes that it gave. */
+public interface RowReader {
+  /**
+   * The next row, or null at the end. It does not wait for a pipe's following row.
+   *
+   * @throws BadInput if the input is wrong or ambiguous
+   */
+  @Nullable Row next() throws IOException;
+
+  /**
+   * Facts of a stream: JSON objects, an array of them, or CSV with a header.
+   *
+   * @param delimiter of CSV, unless the header is to show it
+   * @param unit of the times that are written as numbers
+   */
+  static RowReader ofFacts(
+      InputStream bytes, Fields fields, Optional<Character> delimiter, TimeUnit unit)
+      throws IOException {
+    var text = new RowText(TextInput.decode(bytes));
+    var values = new ValueParser(ValueParser.Target.FACT, unit);
+    return text.startsWithAnyOf("{[")
+        ? new JsonRows(text, fields, values)
+        : new CsvFacts(text, fields, values, delimiter);
+  }
+
+  /**
+   * Rows of a table, in the same forms, but a header is optional. Some faults show only at the end,
+   * so no row may be used before that.
+   *
+   * @param columns in the order that rows have where there is no header
+   */
+  static RowReader ofTable(InputStream bytes, List<Field> columns) throws IOException {
+    var text = new RowText(TextInput.decode(bytes));
+    var fields = new Fields(columns);
+    var values = new ValueParser(ValueParser.Target.TABLE, TimeUnit.MILLISECONDS);
+    return JsonRows.beginsWithAnObject(text.opening())
+        ? new JsonRows(text, fields, values)
+        : new CsvTable(text, fields, values);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tallymark.input;
+
+import java.time.LocalDate;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Finds times that were read as milliseconds, but were probably written in another unit: as
+ * milliseconds they are in 1970 or far ahead, and in that unit they are a date of our own time.
+ *
+ * <p>A manual clock may truly stand in 1970. So a small time is judged by its company, and by how
+ * its depot keeps time. See journal/a-time-in-another-unit-is-refused.md.
+ */
+public final class TimeUnitCheck {
+  /** What is known of the times that a depot goes by. */
+  public enum Calendar {
+    /** It follows the time of day, or is about to. */
+    REAL,
+    /** Its manual clock has been closed through a small time. */
+    SMALL,
+    /** Its manual clock has not been closed yet. */
+    UNKNOWN;
+
+    public static Calendar closedThrough(long time) {
+      return time < SMALL_BELOW ? SMALL : REAL;
+    }
+  }
+
+  /** Another way to read a number. {@code day} counts from 1970. */
+  private record Reading(String name, String advice, LongUnaryOperator day) {}
+
+  /** March 1973. */
+  private static final long SMALL_BELOW = 100_000_000_000L;
+
+  private static final long DAY_SECONDS = 86_400;
+  private static final long FIRST_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(2049, 12, 31).toEpochDay();
+  private static final long SPREADSHEET_DAY_ZERO = LocalDate.of(1899, 12, 30).toEpochDay();
+  private static final String SPELL_IT = "Write it as in 2027-01-04T09:30:00Z";
+  private static final List<Reading> READINGS =
+      List.of(
+          new Reading("seconds", "Give --time-unit s", n -> n / DAY_SECONDS),
+          new Reading("microseconds", "Give --time-unit us", n -> n / 1_000_000 / DAY_SECONDS),
+          new Reading("nanoseconds", "Give --time-unit ns", n -> n / 1_000_000_000 / DAY_SECONDS),
+          new Reading("a spreadsheet's date", SPELL_IT, n -> n + SPREADSHEET_DAY_ZERO),
+          new Reading("a date without its hyphens", SPELL_IT, TimeUnitCheck::dayOfDigits));
+
+  private final Fields fields;
+  private final int clock;
+  private final long recentFrom;
+  private final long recentThrough;
+  private final Map<Calendar, BadInput> firstDoubts = new EnumMap<>(Calendar.class);
+  private long rows;
+
+  /** Rows whose clock is small, and a date in no other unit. */
+  private long plainlySmall;
+
+  /** {@code clock} is the position of the stream's clock column. */
+  public TimeUnitCheck(Fields fields, int clock, LocalDate today) {
+    this.fields = fields;
+    this.clock = clock;
+    recentFrom = today.minusYears(2).toEpochDay();
+    recentThrough = today.plusMonths(1).toEpochDay();
+  }
+
+  public void see(Row row) {
+    rows++;
+    for (int i = 0; i < fields.size(); i++) {
+      if (fields.get(i).type() == Field.Type.TIME
+          && row.value(i) instanceof Long time
+          && !isOfOurTime(time / 1000 / DAY_SECONDS)
+          && !noteDoubt(time, fields.get(i), row.line())
+          && i == clock
+          && time < SMALL_BELOW) {
+        plainlySmall++;
+      }
+    }
+  }
+
+  /** Whether {@link #require} would refuse the rows so far under any calendar. */
+  public boolean hasDoubts() {
+    return firstDoubts.containsKey(judgedAs(Calendar.REAL));
+  }
+
+  /** Refuses the first doubtful time of the rows so far. */
+  public void require(Calendar calendar) throws BadInput {
+    BadInput doubt = firstDoubts.get(judgedAs(calendar));
+    if (doubt != null) {
+      throw doubt;
+    }
+  }
+
+  /** A few stray rows, as from a scanner that has lost its clock, do not vouch for the rest. */
+  private Calendar judgedAs(Calendar ofDepot) {
+    return 10 * plainlySmall >= rows ? Calendar.SMALL : ofDepot;
+  }
+
+  private boolean noteDoubt(long time, Field field, long line) {
+    for (Reading reading : READINGS) {
+      long day = reading.day.applyAsLong(time);
+      if (!isOfOurTime(day)) {
+        continue;
+      }
+      for (Calendar calendar : Calendar.values()) {
+        if (!firstDoubts.containsKey(calendar) && isDoubtful(time, day, calendar)) {
+          String reason =
+              "has a time in `%s` that looks like %s, and not like milliseconds. %s, or give --time-unit ms if it is right"
+                  .formatted(field.name(), reading.name, reading.advice);
+          firstDoubts.put(calendar, new BadInput(line, reason));
+        }
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private boolean isDoubtful(long time, long dayInOtherUnit, Calendar calendar) {
+    return time >= SMALL_BELOW
+        || switch (calendar) {
+          case REAL -> true;
+          case SMALL -> false;
+          case UNKNOWN -> recentFrom <= dayInOtherUnit && dayInOtherUnit <= recentThrough;
+        };
+  }
+
+  private static boolean isOfOurTime(long day) {
+    return FIRST_DAY <= day && day <= LAST_DAY;
+  }
+
+  /** Of 20270104, 202701040930 or 20270104093000. It is 0 for what is no such date. */
+  private static long dayOfDigits(long digits) {
+    long date = digits;
+    while (date >= 100_000_000) {
+      date /= 100;
+    }
+    int month = (int) (date / 100 % 100);
+    int day = (int) (date % 100);
+    return date < 10_000_000 || month < 1 || month > 12 || day < 1 || day > 31
+        ? 0
+        : LocalDate.of((int) (date / 10_000), month, 1).toEpochDay() + day - 1;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tallymark.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FactsTest {
+  static final List<Field> SCAN =
+      List.of(
+          new Field("depot", Field.Type.SYMBOL, false),
+          new Field("at", Field.Type.TIME, false),
+          new Field("who", Field.Type.SYMBOL, true),
+          new Field("kg", Field.Type.FLOAT, true));
+  private static final String FACT = "{\"depot\":\"d0\",\"at\":1000,\"who\":\"Kim Ö\"}";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "depot,at,who\nd0,1000,Kim Ö\n",
+        "depot, at, who\nd0 , 1000, Kim Ö \n",
+        "depot, at, who\nd0, 1000, \"Kim Ö\" \n",
+        "\uFEFFDepot,AT,Who\r\nd0,1000,Kim Ö\r\n",
+        "\n;;\nwho;depot;at\rKim Ö;d0;1000\r;;\r  \r",
+        "depot\tat\twho\n\t\t\nd0\t1000.0\tKim Ö",
+        "sep=|\n\"depot\"|\"at\"|\"who\"\n\"d0\"|\"1e3\"|\"Kim Ö\"\n",
+        "depot,at,who,\nd0,1970-01-01 01:00:01+01,Kim Ö,\n",
+        "depot,at,who\nd0,1000,Kim Ö,\n",
+        "depot,Remark,at,who\nd0,x,1000,Kim Ö\n",
+        "\uFEFF{\"Depot\": \"d0\", \"at\": 1000, \"who\": \"Kim Ö\", \"remark\": [{}]}\r\n\n",
+        "[\n {\"depot\": \"d0\",\n  \"at\": \"1970-01-01 00:00:01Z\", \"who\": \"Kim Ö\"}\n]"
+      })
+  void aFileAsPeopleSaveItGivesTheSameFact(String text) throws IOException {
+    assertThat(read(text)).containsExactly(FACT);
+  }
+
+  @Test
+  void quotesKeepSpacesAndLineBreaks() throws IOException {
+    assertThat(read("depot,at,who\nd0,1,\" a\n\"\"b\"\" \""))
+        .containsExactly("{\"depot\":\"d0\",\"at\":1,\"who\":\" a\\n\\\"b\\\" \"}");
+  }
+
+  @Test
+  void aRefusalHasItsLineAndCauseAndNoValue() {
+    refuses("secret report\n\ndepot,at\nd0,1", 1, "no title above it");
+    refuses("\nsecret,1", 2, "does not name depot, at");
+    refuses("depot,at,weight\n", 1, "unknown column `weight`");
+    refuses("depot,at,At\n", 1, "names `at` twice");
+    refuses(",depot,at\nsecret,d0,1", 2, "no name");
+    refuses("depot,at,who\nd0,1,\"a\nb\"\nd0,secret,", 4, "`at`");
+    refuses("depot,at,who\nd0,1,\nd0,1,secret,", 3, "has 4 fields");
+    refuses("depot,at,who\nsecret,1", 2, "has 2 fields");
+    refuses("depot,at\nd0,1\ndepot,at\n", 3, "repeats the header");
+    refuses("depot,at\n\"secret,1", 2, "quote");
+    refuses("depot,at\nsecret\u00A0,1", 2, "no-break space");
+    refuses("depot,at\nd0,", 2, "empty");
+    refuses("depot,at\nd0,2027-01-04 09:30:00", 2, "no zone");
+    refuses("depot,at\nd0,01/02/2027", 2, "not valid ISO 8601");
+    refuses("depot,at\nd0,46030.5", 2, "spreadsheet");
+    refuses("depot,at\nd0,1.79638E+12", 2, "rounded");
+    refuses("depot,at\nd0,1.000", 2, "thousands");
+    refuses("depot,at\nd0,99999999999999999999", 2, "out of range");
+    refuses("depot;at;kg\nd0;1;1.234", 2, "thousands");
+    refuses("depot;at;kg\nd0;1;1,5", 2, "decimal comma");
+    refuses("depot,at,kg\nd0,1,NaN", 2, "finite");
+    refuses(FACT + "\n{secret}", 2, "not valid JSON");
+    refuses(FACT + "\n{\"depot\": \"secret\"\n" + FACT, 2, "not valid JSON");
+    refuses("[" + FACT + ",\n" + FACT, 2, "not valid JSON");
+    refuses("[[" + FACT + "]]", 1, "not a JSON object");
+    refuses("\n{\"depot\": \"secret\"}", 2, "lacks the column `at`");
+    refuses("{\"depot\": \"d0\", \"at\": null}", 1, "null");
+    refuses("{\"depot\": 7, \"at\": 1}", 1, "a string");
+    refuses("{\"at\": 1, \"at\": 2}", 1, "twice");
+  }
+
+  @Test
+  void inputPastALimitIsRefused() {
+    refuses("depot,at\n" + "é".repeat(40_000) + ",1", 2, "more than 65536 bytes");
+    refuses("depot,at\n\"" + "d0,1\n".repeat(4 << 20), 2, "over 16 MiB");
+  }
+
+  @Test
+  void anotherEncodingIsRefusedAtItsLine() {
+    String text = "depot,at\nd0,1\nKöln,2\n";
+    assertThatThrownBy(() -> read(text.getBytes(ISO_8859_1), TimeUnit.MILLISECONDS))
+        .hasMessageStartingWith("line 3 is not valid UTF-8");
+    assertThatThrownBy(() -> read(text.getBytes(UTF_16), TimeUnit.MILLISECONDS))
+        .hasMessageStartingWith("line 1 is not valid UTF-8");
+  }
+
+  @Test
+  void aUnitAppliesToNumbersAlone() throws IOException {
+    byte[] text = "depot,at\nd0,1500.25\nd0,1970-01-01T00:00:01Z".getBytes(UTF_8);
+    assertThat(read(text, TimeUnit.SECONDS))
+        .containsExactly("{\"depot\":\"d0\",\"at\":1500250}", "{\"depot\":\"d0\",\"at\":1000}");
+    assertThat(read(text, TimeUnit.MICROSECONDS).getFirst()).endsWith(":1}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depot,at\nd0,1\n", "depot,at\r\nd0,1\r\n", FACT + "\n"})
+  void aRowDoesNotWaitForTheNext(String text) throws IOException {
+    var silence =
+        new InputStream() {
+          @Override
+          public int read() {
+            throw new AssertionError("it waited");
+          }
+        };
+    var pipe = new SequenceInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)), silence);
+    assertThat(
+            RowReader.ofFacts(pipe, new Fields(SCAN), Optional.empty(), TimeUnit.MILLISECONDS)
+                .next())
+        .isNotNull();
+  }
+
+  @Test
+  void aRecordMayBeFramedOrMarked() throws IOException {
+    var fields = new Fields(SCAN);
+    for (String prefix : List.of("", "\0\0\0\0\7", "\uFEFF")) {
+      assertThat(fields.json(JsonRecord.read((prefix + FACT).getBytes(UTF_8), fields)))
+          .isEqualTo(FACT);
+    }
+    assertThatThrownBy(() -> JsonRecord.text(new byte[] {0, 0, 0, 0, -56, 4, 'd', '0'}))
+        .hasMessageContaining("schema registry");
+    assertThatThrownBy(() -> JsonRecord.read((FACT + FACT).getBytes(UTF_8), fields))
+        .hasMessageContaining("not one JSON object");
+  }
+
+  private static void refuses(String text, int line, String cause) {
+    assertThatThrownBy(() -> read(text))
+        .isInstanceOf(BadInput.class)
+        .hasMessageStartingWith("line " + line + " ")
+        .hasMessageContaining(cause)
+        .hasMessageNotContaining("secret");
+  }
+
+  private static List<String> read(String text) throws IOException {
+    return read(text.getBytes(UTF_8), TimeUnit.MILLISECONDS);
+  }
+
+  private static List<String> read(byte[] bytes, TimeUnit unit) throws IOException {
+    var fields = new Fields(SCAN, List.of("remark"), () -> SCAN);
+    var rows = RowReader.ofFacts(new ByteArrayInputStream(bytes), fields, Optional.empty(), unit);
+    var facts = new ArrayList<String>();
+    for (Row row = rows.next(); row != null; row = rows.next()) {
+      facts.add(fields.json(row));
+    }
+    return facts;
+  }
+}
