@@ -193,7 +193,8 @@ def programs(c):
         c.expect(204, "t1", "DELETE", path)
     c.expect(410, "t0", "GET", seal)
     for depot in ("d000-a", "d001-b"):
-        c.expect(200, depot, "POST", "/v1/close", {"through": FOREVER}, through=FOREVER)
+        c.expect(403, depot, "POST", "/v1/close", {"through": FOREVER})
+        c.expect(200, depot, "POST", "/v1/close", {"through": FOREVER}, c.f.config["token"], through=FOREVER)
     c.post(409, scan("after", 10 * DAY), "?late=keep")
     last = c.follow("race", "t2", 2**53 + DAY)
     c.check(("far", "d000", 2**53 - 1) in last.rows, "the last alert did not come when all had closed for ever")

@@ -107,7 +107,7 @@ paths:
       operationId: appendFacts
       tags: [depot]
       summary: 'Store facts, all or none'
-      description: Takes this depot's token.
+      description: Takes a scanner's token for this depot, or the depot's own.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Puts late facts into {stream}_late instead of refusing them.', schema: {enum: [keep]}}
@@ -140,7 +140,7 @@ paths:
       operationId: close
       tags: [depot]
       summary: 'Promise to take no new fact up to a time'
-      description: Takes this depot's token, or the admin's with `ahead`. A close for ever takes the admin's too, or the depot's founding token while its clock and the fleet's are both manual.
+      description: Takes this depot's token, or the admin's with `ahead`. A close for ever takes the admin's too.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Close'}}}
@@ -1173,7 +1173,7 @@ components:
       required: [name, role, expires]
       properties:
         name: {type: string}
-        role: {enum: [admin, analyst, monitor, depot]}
+        role: {enum: [admin, analyst, monitor, scanner, depot]}
         expires: {$ref: '#/components/schemas/TimeOrNull'}
         depot: {type: string}
         id: {type: string}
@@ -1532,6 +1532,6 @@ components:
       required: [name, role]
       properties:
         name: {type: string}
-        role: {enum: [admin, analyst, monitor, depot]}
+        role: {enum: [admin, analyst, monitor, scanner, depot]}
         depot: {type: string}
         expires: {type: [integer, string, 'null'], description: 'Null is never. The default is 90 days.'}

@@ -5,6 +5,7 @@
         --static "$(mktemp -d)" --depots 2 --clock manual
     python3 examples/python/missing.py /tmp/fleet/cluster.json
 """
+import functools
 import http.client
 import itertools
 import json
@@ -21,7 +22,7 @@ TALLIES = None  # In place of a depot's name.
 
 
 def replies(depot, method, path, body, headers, read):
-    """Every call is safe to repeat, so one with no definite reply goes to the next node."""
+    """Each call made here is safe to repeat, so one with no definite reply goes to the next node."""
     for node in itertools.cycle(n for n in cluster["nodes"] if n.get("depot") == depot):
         token = node.get("token", cluster["analyst_token"])
         request = urllib.request.Request(
@@ -37,8 +38,9 @@ def replies(depot, method, path, body, headers, read):
         time.sleep(0.2)
 
 
-def call(depot, method, path, body=""):
-    return json.loads(next(replies(depot, method, path, body.encode(), {}, lambda r: [r.read()])))
+def call(depot, method, path, body="", token=None):
+    headers = {"Authorization": "Bearer " + token} if token else {}
+    return json.loads(next(replies(depot, method, path, body.encode(), headers, lambda r: [r.read()])))
 
 
 def answers(program, through):
@@ -67,9 +69,16 @@ def answers(program, through):
             yield data
 
 
+@functools.cache
+def scanner_token(depot: str) -> str:
+    """The admin issues it. It can append facts at that depot, but can neither read them nor close."""
+    wanted = {"name": "example-scanner", "role": "scanner", "depot": depot}
+    return str(call(TALLIES, "POST", "/v1/tokens", json.dumps(wanted), cluster["token"])["token"])
+
+
 def scan(parcel, depot, at, status):
     fact = dict(parcel=parcel, depot=depot, at=at, route="R1", status=status, due=0, signer="")
-    call(depot, "POST", "/v1/facts/scan", json.dumps(fact) + "\n")
+    call(depot, "POST", "/v1/facts/scan", json.dumps(fact) + "\n", scanner_token(depot))
 
 
 DAY = 86_400_000

@@ -52,7 +52,10 @@ public final class TokenCommand extends Family {
   @Command(
       name = "issue",
       description = "Makes a token, and prints it this once.",
-      footer = "%nExample: (umask 077; tallymark token issue ann > ann.token)")
+      footer = {
+        "%nExample: (umask 077; tallymark token issue ann > ann.token)",
+        "Example: tallymark token issue gate-3 --role scanner --depot d007"
+      })
   static final class Issue extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "Whose it is. Programs belong to this name.")
     private String name;
@@ -60,7 +63,8 @@ public final class TokenCommand extends Family {
     @Option(
         names = "--role",
         paramLabel = "ROLE",
-        description = "analyst (the default), admin or monitor.")
+        description =
+            "analyst (the default), admin or monitor. With --depot: scanner, which only appends, or depot (the default), which also closes and audits.")
     private @Nullable String role;
 
     @Option(
@@ -77,14 +81,11 @@ public final class TokenCommand extends Family {
 
     @Override
     Exit run(Fleet fleet) throws IOException, InterruptedException {
-      if (depot != null && role != null && !role.equals("depot")) {
-        throw Failure.usage("A depot's token has no other role.");
+      String chosen = Objects.requireNonNullElse(role, depot == null ? "analyst" : "depot");
+      if ((chosen.equals("scanner") || chosen.equals("depot")) != (depot != null)) {
+        throw Failure.usage("The roles scanner and depot take --depot, and no other does.");
       }
-      ObjectNode body =
-          Json.object()
-              .put("name", name)
-              .put("depot", depot)
-              .put("role", depot != null ? "depot" : Objects.requireNonNullElse(role, "analyst"));
+      ObjectNode body = Json.object().put("name", name).put("depot", depot).put("role", chosen);
       if ("never".equals(life)) {
         body.putNull("expires");
       } else if (life != null) {

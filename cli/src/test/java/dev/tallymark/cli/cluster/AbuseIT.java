@@ -3,7 +3,6 @@ package dev.tallymark.cli.cluster;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.cli.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -121,11 +120,41 @@ class AbuseIT {
   }
 
   @Test
-  @KnownBug("the founding token has ended its depot")
   void underAManualClockTheFoundingTokenCannotEndItsDepotEither() throws Exception {
-    assertThat(cluster.node("d002-a").insist("POST", "/v1/close", FOR_EVER).status())
-        .as("the founding token has ended its depot")
-        .isEqualTo(403);
+    Node founder = cluster.node("d002-a");
+    long inACentury = System.currentTimeMillis() + TimeUnit.DAYS.toMillis(36_500);
+
+    founder.insist("POST", "/v1/close", FOR_EVER).is(403);
+    founder.insist("POST", "/v1/close", "{\"through\": " + inACentury + "}").is(400);
+
+    founder.insist("POST", "/v1/facts/scan", Cluster.scan("P", "d002", 1_000)).is(200);
+  }
+
+  @Test
+  void aScannersTokenAppendsAtItsDepotAndDoesNothingElse(@TempDir Path temp) throws Exception {
+    String token = token("gate-3", "\"scanner\", \"depot\": \"d002\"");
+    Node scanner = cluster.node("d002-a").as(token);
+    Path scans = Files.writeString(temp.resolve("scans.ndjson"), Cluster.scan("Q", "d002", 2_000));
+
+    Shell.succeed(Shell.tallymark("ingest", "scan", scans, "-c", cluster.dir(), "--token", token));
+
+    assertThat(cluster.node("d002-a").get("/v1/facts/scan").text()).contains("\"Q\"");
+    assertThat(scanner.get("/v1/me").is(200).json().get("role").asString()).isEqualTo("scanner");
+    for (String path : List.of("facts/scan", "counts/scan?through=1", "clock", "sources")) {
+      scanner.get("/v1/" + path).is(403);
+    }
+    scanner.call("POST", "/v1/close", "{\"through\": 1}").is(403);
+    scanner.call("POST", "/v1/snapshot", "").is(403);
+    cluster
+        .node("d000-a")
+        .as(token)
+        .insist("POST", "/v1/facts/scan", Cluster.scan("R", "d000", 1))
+        .is(403);
+    admin.as(token).get("/v1/programs").is(403);
+    admin.insist("POST", "/v1/tokens", "{\"name\": \"x\", \"role\": \"scanner\"}").is(400);
+    admin
+        .insist("POST", "/v1/tokens", "{\"name\": \"x\", \"role\": \"scanner\", \"depot\": \"d9\"}")
+        .is(409);
   }
 
   @Test

@@ -190,7 +190,7 @@ class DepotApiIT {
     }
     depot.call("POST", SCANS, scan("P", "d002", 1)).is(200);
     String forEver = "{\"through\": " + Long.MAX_VALUE + "}";
-    depot.call("POST", "/v1/close", forEver).has(forEver);
+    depot.as(cluster.adminToken()).call("POST", "/v1/close", forEver).has(forEver);
     depot.call("POST", SCANS, scan("P", "d002", 1L << 53)).is(409);
   }
 }

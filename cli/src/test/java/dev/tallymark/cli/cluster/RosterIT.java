@@ -39,7 +39,9 @@ class RosterIT {
 
       old.call("POST", "/v1/facts/scan", scan("Lost", "d000", 1_000) + scan("Found", "d000", 1_000))
           .is(200);
-      old.call("POST", "/v1/close", "{\"through\": " + Long.MAX_VALUE + "}").is(200);
+      old.as(founded.adminToken())
+          .call("POST", "/v1/close", "{\"through\": " + Long.MAX_VALUE + "}")
+          .is(200);
       Shell.eventually(
           "d001 to be named",
           () -> tally.get("/v1/programs/missing/waiting").text().contains("d001"));

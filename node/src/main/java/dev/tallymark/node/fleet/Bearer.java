@@ -36,6 +36,7 @@ public record Bearer(String name, Grant grant, long expires) {
       case Grant.Analyst _ -> out.octet(1);
       case Grant.Depot(String depot) -> out.octet(2).text(depot);
       case Grant.Monitor _ -> out.octet(3);
+      case Grant.Scanner(String depot) -> out.octet(4).text(depot);
     }
   }
 
@@ -48,6 +49,7 @@ public record Bearer(String name, Grant grant, long expires) {
           case 1 -> new Grant.Analyst();
           case 2 -> new Grant.Depot(in.text());
           case 3 -> new Grant.Monitor();
+          case 4 -> new Grant.Scanner(in.text());
           default -> throw new In.Malformed("not a grant");
         };
     return new Bearer(name, grant, expires);

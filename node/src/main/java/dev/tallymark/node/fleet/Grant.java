@@ -10,6 +10,14 @@ public sealed interface Grant {
   /** Reads metrics and nothing else. A scraper shows it to every node, a stolen one too. */
   record Monitor() implements Grant {}
 
-  /** Writes, closes and audits this depot alone. */
-  record Depot(String depot) implements Grant {}
+  /** A grant that holds at one depot alone. */
+  sealed interface AtDepot extends Grant {
+    String depot();
+  }
+
+  /** Writes, closes and audits its depot. */
+  record Depot(String depot) implements AtDepot {}
+
+  /** Appends facts at its depot. It reads none back, and closes nothing. */
+  record Scanner(String depot) implements AtDepot {}
 }

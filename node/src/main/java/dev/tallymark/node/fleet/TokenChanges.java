@@ -22,8 +22,8 @@ final class TokenChanges {
     boolean refused =
         (held != null && !held.equals(issue.bearer()))
             || tokens.size() > MOST
-            || (issue.bearer().grant() instanceof Grant.Depot(String depot)
-                && !fleet.sites().containsKey(depot));
+            || (issue.bearer().grant() instanceof Grant.AtDepot grant
+                && !fleet.sites().containsKey(grant.depot()));
     return refused ? Optional.empty() : Optional.of(Collections.unmodifiableSortedMap(tokens));
   }
 

@@ -67,15 +67,8 @@ public final class Api {
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
     var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
-    var calls =
-        new DepotCalls(
-            depot,
-            genesis::schema,
-            clock::fleetIsOnWallClock,
-            supervisor,
-            bodies,
-            routes.traffic());
-    routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
+    var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
+    routes.add("POST", FACTS, gate.forScanners(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
     routes.add(
         "POST",
@@ -207,7 +200,7 @@ public final class Api {
     routes.add("GET", "/assets/:file", console::asset);
 
     Consumer<Exchange> elsewhere = gate.forAnyDepot(misdirected("a tally node", "the depot"));
-    routes.add("POST", FACTS, elsewhere);
+    routes.add("POST", FACTS, gate.forAnyScanner(misdirected("a tally node", "the depot")));
     routes.add("GET", FACTS, elsewhere);
     routes.add("POST", CLOSE, elsewhere);
     routes.add("GET", CLOCK, elsewhere);

@@ -63,7 +63,7 @@ record ClockCalls(
         .put("fleet_clock", fleetIsOnWallClock() ? "wall" : "manual");
   }
 
-  boolean fleetIsOnWallClock() {
+  private boolean fleetIsOnWallClock() {
     Fleet fleet = supervisor.catalog().fleet().orElse(genesis.fleet());
     return ClosingClock.allowanceOf(fleet, genesis.asFounded()).isPresent();
   }

@@ -5,17 +5,12 @@ import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.node.fleet.Bearer;
-import dev.tallymark.node.fleet.Grant;
-import dev.tallymark.seal.Time;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -26,7 +21,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What scanners and auditors ask of a depot. */
 final class DepotCalls {
-  private static final long SCANNER_AHEAD_MILLIS = Duration.ofDays(1).toMillis();
 
   static final int MAX_FACTS_BYTES = 16 << 20;
 
@@ -45,7 +39,6 @@ final class DepotCalls {
   private final ReadTurns pageTurns = new ReadTurns();
   private final String depot;
   private final Supplier<Schema> schemas;
-  private final BooleanSupplier fleetIsOnWallClock;
   private final Supervisor<Depot> supervisor;
   private final Bodies bodies;
   private final Traffic traffic;
@@ -53,13 +46,11 @@ final class DepotCalls {
   DepotCalls(
       String depot,
       Supplier<Schema> schemas,
-      BooleanSupplier fleetIsOnWallClock,
       Supervisor<Depot> supervisor,
       Bodies bodies,
       Traffic traffic) {
     this.depot = depot;
     this.schemas = schemas;
-    this.fleetIsOnWallClock = fleetIsOnWallClock;
     this.supervisor = supervisor;
     this.bodies = bodies;
     this.traffic = traffic;
@@ -260,67 +251,10 @@ final class DepotCalls {
     List<Integer> streams = streams(body.path("streams"));
     if (isAhead(exchange, body)) {
       closeAhead(exchange, through, streams);
-    } else if (through == Time.FOR_EVER && !exchange.bearer().isAdmin()) {
-      closeForEver(exchange, gate, streams);
-    } else if (isScanner(exchange.bearer()) && through > System.currentTimeMillis()) {
-      closeNearlyNow(exchange, through, streams);
     } else {
-      close(exchange, through, streams);
+      new CloseRights(depot, supervisor, gate)
+          .require(exchange, through, () -> close(exchange, through, streams));
     }
-  }
-
-  /**
-   * A scanner may not end its depot. The depot's own token may where both the depot and the fleet
-   * have a manual clock, since whoever holds it may then close through any time anyway.
-   */
-  private void closeForEver(Exchange exchange, Gate gate, List<Integer> streams) {
-    var refusal =
-        new Problem(
-            403,
-            "A close for ever cannot be undone, and takes the admin's token. Nothing was done.");
-
-    exchange.remarks().put("through", Time.FOR_EVER);
-    boolean forbidden = isScanner(exchange.bearer()) || fleetIsOnWallClock.getAsBoolean();
-    gate.audit(exchange, forbidden);
-    if (forbidden) {
-      throw refusal;
-    }
-    new Session<>(exchange, supervisor)
-        .<Depot.Reply>await(
-            (machines, done) -> machines.role().readClock(done),
-            reply -> {
-              if (!(reply instanceof Depot.ClockState clock)) {
-                throw problem(reply);
-              }
-              if (clock.setting().allowanceMillis().isPresent()) {
-                throw refusal;
-              }
-              gate.whenNoteIsDurable(exchange, _ -> close(exchange, Time.FOR_EVER, streams));
-            });
-  }
-
-  /** A scanner's close is held to the site's time of day even where played traffic is not. */
-  private void closeNearlyNow(Exchange exchange, long through, List<Integer> streams) {
-    new Session<>(exchange, supervisor)
-        .<Depot.Reply>await(
-            (machines, done) -> machines.role().readClock(done),
-            reply -> {
-              if (!(reply instanceof Depot.ClockState clock)) {
-                throw problem(reply);
-              }
-              if (through > clock.now() + SCANNER_AHEAD_MILLIS) {
-                throw new Problem(
-                    400,
-                    "Nothing was done: a scanner's token may close at most a day ahead of the time of day, which is %d."
-                        .formatted(clock.now()));
-              }
-              close(exchange, through, streams);
-            });
-  }
-
-  /** Whether the token was issued for this depot, and is not the one that it was founded with. */
-  private boolean isScanner(Bearer bearer) {
-    return !bearer.isAdmin() && !bearer.equals(Bearer.forEver(depot, new Grant.Depot(depot)));
   }
 
   private void close(Exchange exchange, long through, List<Integer> streams) {

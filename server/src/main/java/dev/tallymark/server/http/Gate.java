@@ -31,6 +31,19 @@ final class Gate {
         new Grant.Depot(depot)::equals, "the token of the depot that it is made at", handler);
   }
 
+  Consumer<Exchange> forScanners(String depot, Consumer<Exchange> handler) {
+    return guard(
+        grant -> grant instanceof Grant.AtDepot own && own.depot().equals(depot),
+        "a scanner's token for the depot that it is made at, or that depot's own",
+        handler);
+  }
+
+  /** At a node that is no depot, any scanner's token is good enough to be told so. */
+  Consumer<Exchange> forAnyScanner(Consumer<Exchange> handler) {
+    return guard(
+        grant -> grant instanceof Grant.AtDepot, "a scanner's or a depot's token", handler);
+  }
+
   /** At a node that is no depot, any depot's token is good enough to be told so. */
   Consumer<Exchange> forAnyDepot(Consumer<Exchange> handler) {
     return guard(grant -> grant instanceof Grant.Depot, "a depot's token", handler);
@@ -81,7 +94,7 @@ final class Gate {
   }
 
   /** With a disk that hangs the operator must still be able to revoke a token, so it gives up. */
-  void whenNoteIsDurable(Exchange exchange, Consumer<Exchange> handler) {
+  private void whenNoteIsDurable(Exchange exchange, Consumer<Exchange> handler) {
     exchange.<Boolean>hold(
         done -> {
           var first = new CompletableFuture<Boolean>();

@@ -141,9 +141,12 @@ final class TokenCalls {
       case "monitor" -> new Grant.Monitor();
       case String role when role.equals("depot") && body.path("depot").isString() ->
           new Grant.Depot(body.path("depot").stringValue());
+      case String role when role.equals("scanner") && body.path("depot").isString() ->
+          new Grant.Scanner(body.path("depot").stringValue());
       default ->
           throw new Problem(
-              400, "`role` is `analyst`, `admin`, `monitor`, or `depot` with its `depot`.");
+              400,
+              "`role` is `analyst`, `admin` or `monitor`, or else `scanner` or `depot` with a `depot`.");
     };
   }
 
@@ -175,6 +178,7 @@ final class TokenCalls {
       case Grant.Analyst _ -> json.put("role", "analyst");
       case Grant.Monitor _ -> json.put("role", "monitor");
       case Grant.Depot(String depot) -> json.put("role", "depot").put("depot", depot);
+      case Grant.Scanner(String depot) -> json.put("role", "scanner").put("depot", depot);
     }
     return bearer.isForEver() ? json.putNull("expires") : json.put("expires", bearer.expires());
   }
