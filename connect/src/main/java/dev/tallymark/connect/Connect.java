@@ -1,6 +1,8 @@
 package dev.tallymark.connect;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,12 +31,50 @@ public final class Connect {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
-    System.exit(
-        new CommandLine(new Connect())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Duration.class, Connect::span)
-            .setExecutionExceptionHandler(Connect::failed)
-            .execute(arguments));
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Connect())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, Connect::span)
+        .registerConverter(URI.class, Connect::url)
+        .setParameterExceptionHandler(Connect::misused)
+        .setExecutionExceptionHandler(Connect::failed);
+  }
+
+  private static URI url(String text) {
+    try {
+      var url = new URI(text);
+      if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("(?i)https?")) {
+        throw new CommandLine.TypeConversionException(
+            "it must be an http or https URL, with a host");
+      }
+      return url;
+    } catch (URISyntaxException e) {
+      throw new CommandLine.TypeConversionException(
+          "it is not a URL: " + e.getReason() + " at index " + e.getIndex());
+    }
+  }
+
+  /** Quotes only the names of options, since any other argument may hold a secret. */
+  private static int misused(CommandLine.ParameterException misuse, String[] arguments) {
+    CommandLine command = misuse.getCommandLine();
+    String text = String.valueOf(misuse.getMessage());
+    for (String argument : arguments) {
+      if (!argument.matches("--?[a-z-]+")) {
+        String value = argument.replaceFirst("^--?[a-z-]+=", "");
+        String option = argument.substring(0, argument.length() - value.length());
+        text =
+            text.replace("'" + argument + "'", "'" + option + "...'")
+                .replace("'" + value + "'", "'...'");
+      }
+    }
+    command.getErr().println(text);
+    if (!CommandLine.UnmatchedArgumentException.printSuggestions(misuse, command.getErr())) {
+      command.usage(command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
   }
 
   private static Duration span(String text) {

@@ -118,9 +118,16 @@ final class FleetOptions {
     if (urls.isEmpty() && listed.isEmpty()) {
       throw new Stop("Give --url, or a --cluster that lists " + what + ".");
     }
-    return urls.isEmpty()
-        ? listed.stream().map(node -> URI.create(node.path("url").asString())).toList()
-        : urls;
+    List<URI> chosen =
+        urls.isEmpty()
+            ? listed.stream().map(node -> URI.create(node.path("url").asString())).toList()
+            : urls;
+    if (chosen.stream()
+        .anyMatch(url -> url.getRawUserInfo() != null || url.getRawQuery() != null)) {
+      throw new Stop(
+          "A node's URL takes no user, password or query. Give the token in --token-file or TALLYMARK_TOKEN.");
+    }
+    return chosen;
   }
 
   private String token(Optional<String> listed) throws IOException {

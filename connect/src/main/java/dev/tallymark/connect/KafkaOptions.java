@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
@@ -15,8 +16,12 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.LogContext;
@@ -63,8 +68,9 @@ final class KafkaOptions {
 
   private Properties adminSettings() throws IOException {
     Properties settings = settings();
-    settings.putIfAbsent("request.timeout.ms", "5000");
-    settings.putIfAbsent("default.api.timeout.ms", "5000");
+    // These calls are the source's probes, so they must fail soon, whatever its other clients do.
+    settings.put("request.timeout.ms", "5000");
+    settings.put("default.api.timeout.ms", "5000");
     return settings;
   }
 
@@ -109,7 +115,25 @@ final class KafkaOptions {
         settings.load(reader);
       }
     }
+    if (brokers.contains("@")) {
+      throw new Stop("--brokers takes no user or password. Give those in --kafka-config.");
+    }
+    if (settings.getProperty(SaslConfigs.SASL_JAAS_CONFIG) instanceof String login) {
+      requireWellFormed(login);
+    }
     settings.put("bootstrap.servers", brokers);
     return settings;
+  }
+
+  /** Kafka's own error quotes the word at which it fails, which is often the password. */
+  private void requireWellFormed(String login) {
+    try {
+      var _ =
+          JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(login)));
+    } catch (IllegalArgumentException | KafkaException _) {
+      throw new Stop(
+          "In %s, sasl.jaas.config must be like `MODULE required username=\"NAME\" password=\"SECRET\";`, with the quotes and the semicolon, and name a module that Kafka allows."
+              .formatted(file));
+    }
   }
 }

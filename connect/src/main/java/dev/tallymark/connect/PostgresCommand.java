@@ -10,6 +10,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
@@ -32,10 +33,11 @@ final class PostgresCommand implements Callable<Integer> {
   private static final Duration QUIET = Duration.ofSeconds(5);
 
   /**
-   * The classes of SQLSTATE that trying again cannot mend: bad data, a constraint, a wrong
-   * password, no such database or schema, and a missing right or column.
+   * The classes of SQLSTATE that trying again cannot mend: bad data, a constraint, a wrong or
+   * missing password, no such database or schema, and a missing right or column.
    */
-  private static final List<String> HOPELESS = List.of("22", "23", "28", "3D", "3F", "42", "54");
+  private static final List<String> HOPELESS =
+      List.of("08004", "22", "23", "28", "3D", "3F", "42", "54");
 
   @Option(names = "--program", required = true, paramLabel = "NAME", description = "Its name.")
   private String program;
@@ -66,30 +68,35 @@ final class PostgresCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!url.startsWith("jdbc:postgresql:")) {
-      throw new Stop("--to takes a URL that begins with jdbc:postgresql:.");
-    }
+    PostgresUrl.check(url);
     List<TallyClient> tallies = fleet.talliesInTurn();
     var properties = new Properties();
     properties.setProperty("socketTimeout", "120");
     properties.setProperty("reWriteBatchedInserts", "true");
+    // A named statement lives in one session, and a pool of transactions gives out any.
+    properties.setProperty("prepareThreshold", "0");
     if (passwordFile != null) {
       properties.setProperty("password", Files.readString(passwordFile).strip());
     }
     while (true) {
       try (Connection database = DriverManager.getConnection(url, properties)) {
-        copy(tallies, database);
-      } catch (SQLException e) {
-        if (HOPELESS.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
-          throw new Stop("PostgreSQL refused: " + e.getMessage());
+        while (true) {
+          copy(tallies, database);
+          Thread.sleep(every);
         }
-        LOG.warn("still trying PostgreSQL: {}", e.getMessage());
+      } catch (SQLException e) {
+        // That of a batch would quote the whole statement.
+        String why = Objects.requireNonNullElse(e.getNextException(), e).getMessage();
+        if (HOPELESS.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
+          throw new Stop("PostgreSQL refused: " + why);
+        }
+        LOG.warn("still trying PostgreSQL: {}", why);
         Thread.sleep(RETRY);
       }
     }
   }
 
-  /** Each connection goes on from the database's own cursor, which may be older after a crash. */
+  /** Goes on from the database's own cursor, until a crash or another sink has moved that. */
   private void copy(List<TallyClient> tallies, Connection database)
       throws SQLException, InterruptedException {
     var tables = new PostgresTables(database, schema, program);
@@ -102,7 +109,9 @@ final class PostgresCommand implements Callable<Integer> {
     var pager = new Pager(tallies, program, cursor, QUIET);
     while (true) {
       AnswerQuery.Page page = pager.next(ANSWERS_A_TRANSACTION);
-      tables.store(page);
+      if (!tables.store(page)) {
+        return;
+      }
       if (!page.more()) {
         Thread.sleep(every);
       }

@@ -14,18 +14,26 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
  * One program's tables. Answers, the cursor and how far they are complete are committed together,
  * so whatever survives a crash is consistent. An answer that comes again meets its primary key.
+ *
+ * <p>Each transaction checks what it relies on, and keeps nothing in the session. So a pool may
+ * give each to another server, which may even have lost the last ones.
  */
 final class PostgresTables {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresTables.class);
   private static final int MAX_NAME_BYTES = 63;
 
   /** Any number will do, as long as all sinks have the same. */
@@ -35,15 +43,17 @@ final class PostgresTables {
   private static final long FIRST_TIME = -62_135_596_800_000L;
   private static final long LAST_TIME = 253_402_300_799_999L;
 
-  private record Output(List<JsonNode> columns, PreparedStatement insert) {}
+  private record Output(List<JsonNode> columns, boolean storesVersion, String insert) {}
 
   private final Connection database;
   private final String schema;
   private final String program;
   private final Map<String, Output> outputs = new LinkedHashMap<>();
+
+  /** By table: the cursor that this sink last read or wrote. */
+  private final Map<String, Optional<String>> cursors = new LinkedHashMap<>();
+
   private long origin;
-  private Optional<String> anyCursor = Optional.empty();
-  private boolean hasLabelColumn;
 
   PostgresTables(Connection database, String schema, String program) {
     this.database = database;
@@ -56,54 +66,56 @@ final class PostgresTables {
     origin = page.required("origin").longValue();
     database.setAutoCommit(false);
     execute("select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
-    try (PreparedStatement exists = database.prepareStatement("select to_regnamespace(?)")) {
-      // Even "if not exists" takes the right to create a schema.
-      exists.setString(1, schema);
-      try (ResultSet row = exists.executeQuery()) {
-        if (row.next() && row.getString(1) == null) {
-          execute("create schema " + schema);
-        }
-      }
+    // Even "if not exists" takes the right to create.
+    if (!holds("to_regnamespace(?) is not null", schema)) {
+      execute("create schema " + schema);
     }
-    execute(
-        """
-        create table if not exists %s._progress (
-          table_name text primary key, program text not null, relation text not null,
-          origin bigint not null, complete_through timestamptz, expired_through timestamptz,
-          cursor text, updated_at timestamptz not null default now(), written_off jsonb)
-        """
-            .formatted(schema));
-    Optional<String> cursor = Optional.empty();
-    boolean allStarted = true;
+    if (!exists(schema + "._progress")) {
+      execute(
+          """
+          create table %s._progress (
+            table_name text primary key, program text not null, relation text not null,
+            origin bigint not null, complete_through timestamptz, expired_through timestamptz,
+            cursor text, updated_at timestamptz not null default now(), written_off jsonb)
+          """
+              .formatted(schema));
+    }
+    var _ = addColumnIfMissing(schema + "._progress", "written_off", "jsonb");
     for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
-      cursor = claim(output.getKey());
-      allStarted &= cursor.isPresent();
-      anyCursor = cursor.isPresent() ? cursor : anyCursor;
+      cursors.put(tableName(output.getKey()), claim(output.getKey()));
       create(output.getKey(), output.getValue().valueStream().toList());
     }
     database.commit();
-    return allStarted ? cursor : Optional.empty();
+    return cursors.values().stream().distinct().count() == 1 ? anyCursor() : Optional.empty();
   }
 
-  /** The cursor of some table that had one when it was opened. */
+  /** The cursor of some table that has one. */
   Optional<String> anyCursor() {
-    return anyCursor;
+    return cursors.values().stream().flatMap(Optional::stream).findFirst();
   }
 
-  void store(AnswerQuery.Page page) throws SQLException {
+  /**
+   * Stores the page that follows the last. Returns false, having stored nothing, if the database is
+   * no longer at that place or the program has other outputs. The tables must then be opened anew.
+   */
+  boolean store(AnswerQuery.Page page) throws SQLException {
     if (page.json().required("origin").longValue() != origin) {
       throw anotherProgram();
+    }
+    if (!outputs.keySet().containsAll(page.json().required("outputs").propertyNames())
+        || !lockCursors().equals(cursors)) {
+      database.rollback();
+      return false;
     }
     if (page.json().has("written_off")) {
       label(page.json().get("written_off"));
     }
-    for (Event.Answer answer : page.answers()) {
-      if (outputs.get(answer.relation()) instanceof Output output) {
-        add(output, answer);
+    for (var output : outputs.entrySet()) {
+      List<Event.Answer> answers =
+          page.answers().stream().filter(it -> it.relation().equals(output.getKey())).toList();
+      if (!answers.isEmpty()) {
+        insert(output.getKey(), output.getValue(), answers);
       }
-    }
-    for (Output output : outputs.values()) {
-      output.insert.executeBatch();
     }
     try (PreparedStatement update =
         database.prepareStatement(
@@ -121,20 +133,50 @@ final class PostgresTables {
       update.setString(5, page.next());
       update.executeUpdate();
     }
-
     database.commit();
+    cursors.replaceAll((_, _) -> Optional.of(page.next()));
+    return true;
+  }
+
+  private Map<String, Optional<String>> lockCursors() throws SQLException {
+    var found = new HashMap<String, Optional<String>>();
+    try (PreparedStatement select =
+        database.prepareStatement(
+            "select table_name, cursor from %s._progress where table_name = any(?) for update"
+                .formatted(schema))) {
+      select.setArray(1, ownTables());
+      try (ResultSet rows = select.executeQuery()) {
+        while (rows.next()) {
+          found.put(rows.getString(1), Optional.ofNullable(rows.getString(2)));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Counts the rows afterwards, since a trigger can discard one without an error. */
+  private void insert(String relation, Output output, List<Event.Answer> answers)
+      throws SQLException {
+    var byId = new LinkedHashMap<UUID, Event.Answer>();
+    answers.forEach(answer -> byId.putIfAbsent(answer.digest(program), answer));
+    try (PreparedStatement insert = database.prepareStatement(output.insert)) {
+      for (var answer : byId.entrySet()) {
+        add(insert, output, answer.getKey(), answer.getValue());
+      }
+      insert.executeBatch();
+    }
+    if (!holds(
+        "count(*) = ? from %s where _id = any(?)".formatted(table(relation)),
+        byId.size(),
+        database.createArrayOf("uuid", byId.keySet().toArray()))) {
+      throw new Stop(
+          "%s did not keep every answer that was inserted. Remove the trigger or policy that discards rows, and start again."
+              .formatted(table(relation)));
+    }
   }
 
   /** Says without which lost depots {@code complete_through} holds. */
   private void label(JsonNode writtenOff) throws SQLException {
-    if (!hasLabelColumn) {
-      // An earlier build made the table without it. The lock is taken before any of this sink's
-      // own.
-      execute(
-          "alter table %s._progress add column if not exists written_off jsonb".formatted(schema));
-      database.commit();
-      hasLabelColumn = true;
-    }
     try (PreparedStatement update =
         database.prepareStatement(
             "update %s._progress set written_off = ?::jsonb where table_name = any(?) and not coalesce(written_off @> ?::jsonb, false)"
@@ -184,20 +226,60 @@ final class PostgresTables {
         columns.stream()
             .map(it -> nameOf(it) + " " + sqlType(it) + " not null, ")
             .collect(joining());
-    execute(
-        "create table if not exists %s (%s_id uuid primary key, _seal jsonb not null, _stored_at timestamptz not null default now())"
-            .formatted(table(relation), declared));
+    if (!exists(table(relation))) {
+      execute(
+          "create table %s (%s_id uuid primary key, _seal jsonb not null, _stored_at timestamptz not null default now())"
+              .formatted(table(relation), declared));
+    }
+    boolean storesVersion =
+        columns.stream().noneMatch(it -> nameOf(it).equals(quoted("_version")))
+            && addColumnIfMissing(table(relation), "_version", "integer");
     String insert =
-        "insert into %s (%s_id, _seal) values (%s?, ?::jsonb) on conflict do nothing"
+        "insert into %s (%s_id, _seal%s) values (%s?, ?::jsonb%s) on conflict (_id) do nothing"
             .formatted(
                 table(relation),
                 columns.stream().map(it -> nameOf(it) + ", ").collect(joining()),
-                "?, ".repeat(columns.size()));
-    outputs.put(relation, new Output(columns, database.prepareStatement(insert)));
+                storesVersion ? ", _version" : "",
+                "?, ".repeat(columns.size()),
+                storesVersion ? ", ?" : "");
+    outputs.put(relation, new Output(columns, storesVersion, insert));
   }
 
-  private void add(Output output, Event.Answer answer) throws SQLException {
-    PreparedStatement insert = output.insert;
+  /** Returns whether the table then has the column. Only its owner may add one. */
+  private boolean addColumnIfMissing(String table, String column, String type) throws SQLException {
+    if (holds(
+        "count(*) > 0 from pg_attribute where attrelid = to_regclass(?) and attname = ?",
+        table,
+        column)) {
+      return true;
+    }
+    String alter = "alter table %s add column %s %s".formatted(table, column, type);
+    if (!holds("pg_has_role(relowner, 'usage') from pg_class where oid = to_regclass(?)", table)) {
+      LOG.warn("a column is missing, and only its table's owner may add it: {}", alter);
+      return false;
+    }
+    execute(alter);
+    return true;
+  }
+
+  private boolean exists(String table) throws SQLException {
+    return holds("to_regclass(?) is not null", table);
+  }
+
+  /** Selects one truth value. */
+  private boolean holds(String selected, Object... parameters) throws SQLException {
+    try (PreparedStatement select = database.prepareStatement("select " + selected)) {
+      for (int i = 0; i < parameters.length; i++) {
+        select.setObject(i + 1, parameters[i]);
+      }
+      try (ResultSet row = select.executeQuery()) {
+        return row.next() && row.getBoolean(1);
+      }
+    }
+  }
+
+  private static void add(PreparedStatement insert, Output output, UUID id, Event.Answer answer)
+      throws SQLException {
     int position = 0;
     for (JsonNode column : output.columns) {
       JsonNode value = answer.row().required(column.required("name").stringValue());
@@ -211,8 +293,11 @@ final class PostgresTables {
         default -> insert.setLong(position, value.longValue());
       }
     }
-    insert.setObject(position + 1, answer.digest(program));
+    insert.setObject(position + 1, id);
     insert.setString(position + 2, answer.json().required("seal").toString());
+    if (output.storesVersion) {
+      insert.setInt(position + 3, answer.version());
+    }
     insert.addBatch();
   }
 

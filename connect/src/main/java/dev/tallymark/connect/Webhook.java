@@ -1,11 +1,15 @@
 package dev.tallymark.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.client.Event;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +47,11 @@ final class Webhook implements Sink {
             .header("Content-Type", "application/json")
             .header("Idempotency-Key", '"' + answer.digest(program).toString() + '"')
             .POST(HttpRequest.BodyPublishers.ofString(Sink.body(program, answer)));
+    // Java's client ignores a user and password in the URL.
+    if (url.getUserInfo() instanceof String user) {
+      byte[] pair = (user.contains(":") ? user : user + ":").getBytes(UTF_8);
+      request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair));
+    }
     headers.forEach(request::setHeader);
     for (long most = FIRST_PAUSE_MILLIS; ; most = Math.min(2 * most, LONGEST_PAUSE_MILLIS)) {
       long pause = ThreadLocalRandom.current().nextLong(most / 2, most);
@@ -58,9 +67,7 @@ final class Webhook implements Sink {
                   + status
                   + ". Mend that and start again: the answer will be sent again.");
         }
-        long asked =
-            Partitions.time(reply.headers().firstValue("Retry-After").orElse("")).orElse(0);
-        pause = Math.max(pause, 1_000L * Math.clamp(asked, 0, 300));
+        pause = Math.max(pause, RetryAfter.of(reply.headers(), Instant.now()).toMillis());
         LOG.warn("the webhook replied {}: trying again in {} ms", status, pause);
       }
       Thread.sleep(pause);

@@ -2,11 +2,13 @@ package dev.tallymark.connect;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,20 +41,33 @@ final class WebhookCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (url.getHost() == null
-        || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-      throw new Stop("--to takes an http or https URL.");
-    }
+    relay.run(new Webhook(url, headers(), timeout));
+    return 0;
+  }
+
+  private Map<String, String> headers() throws IOException {
     var headers = new LinkedHashMap<String, String>();
-    for (String line : headerFile == null ? List.<String>of() : Files.readAllLines(headerFile)) {
-      String[] parts = line.split(":", 2);
-      if (parts.length == 2) {
+    List<String> lines = headerFile == null ? List.of() : Files.readAllLines(headerFile);
+    for (int i = 0; i < lines.size(); i++) {
+      String[] parts = lines.get(i).split(":", 2);
+      if (parts.length == 2 && isAllowed(parts[0].strip(), parts[1].strip())) {
         headers.put(parts[0].strip(), parts[1].strip());
-      } else if (!line.isBlank()) {
-        throw new Stop("Each line of " + headerFile + " must be `Name: value`.");
+      } else if (!lines.get(i).isBlank()) {
+        throw new Stop(
+            "Line %d of %s must be `Name: value`, in Latin-1. Connection, Content-Length, Expect, Host and Upgrade cannot be set."
+                .formatted(i + 1, headerFile));
       }
     }
-    relay.run(new Webhook(url, headers, timeout));
-    return 0;
+    return headers;
+  }
+
+  /** The client's own error quotes the value. */
+  private static boolean isAllowed(String name, String value) {
+    try {
+      var _ = HttpRequest.newBuilder().header(name, value);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 }

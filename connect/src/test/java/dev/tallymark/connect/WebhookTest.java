@@ -26,6 +26,7 @@ class WebhookTest {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final List<String> keys = new CopyOnWriteArrayList<>();
+  private final List<String> authorizations = new CopyOnWriteArrayList<>();
 
   WebhookTest() throws IOException {}
 
@@ -55,12 +56,24 @@ class WebhookTest {
     assertThat(keys).hasSize(1);
   }
 
+  @Test
+  void aUserAndPasswordInTheUrlAreSentAsBasicAuthorization() throws Exception {
+    var _ = replying(200, 200);
+    var url = URI.create("http://ann:p%40ss@localhost:" + server.getAddress().getPort());
+    new Webhook(url, Map.of(), Duration.ofMinutes(1)).send("missing", answer("P1", "a"));
+    new Webhook(url, Map.of("authorization", "Bearer x"), Duration.ofMinutes(1))
+        .send("missing", answer("P1", "a"));
+    assertThat(authorizations).containsExactly("Basic YW5uOnBAc3M=", "Bearer x");
+  }
+
   private Webhook replying(Integer... statuses) {
     var script = new ArrayDeque<>(List.of(statuses));
     server.createContext(
         "/",
         exchange -> {
           keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          authorizations.addAll(
+              exchange.getRequestHeaders().getOrDefault("Authorization", List.of()));
           int status = script.remove();
           if (status == ENDLESS_BODY) {
             exchange.sendResponseHeaders(200, 0);

@@ -1,0 +1,180 @@
+package dev.tallymark.cli.connect;
+
+import static dev.tallymark.cli.cluster.Cluster.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.cli.cluster.Cluster;
+import dev.tallymark.cli.cluster.Shell;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The PostgreSQL sink shares its database with readers, other roles and earlier sinks (C3). */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class PostgresSinkIT {
+  private Path temp;
+  private Postgres database;
+  private Cluster cluster;
+  private long second;
+
+  /** Every page then has a write-off to record. */
+  @BeforeAll
+  void upWithADepotWrittenOff(@TempDir Path temp) throws Exception {
+    this.temp = temp;
+    database = new Postgres();
+    cluster = Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual");
+    cluster.closeAll(0);
+    cluster.node("d001-a").kill();
+    cluster.node("d001-b").kill();
+    Object[] writeOff = {
+      "depot", "write-off", "d001", "--reason", "fire", "--yes", "--cluster", cluster.dir()
+    };
+    Shell.eventually("the write-off", () -> Shell.tallymark(writeOff).status() == 0);
+  }
+
+  @AfterAll
+  void down() throws Exception {
+    try (var _ = database;
+        var _ = cluster) {
+      // Each is closed if it was made.
+    }
+  }
+
+  @Test
+  void aReadersUniqueIndexStopsTheSinkAndCostsNoAnswer() throws Exception {
+    try (Connector sink = deployAndStore("indexed")) {
+      database.query("create unique index mine on tallymark.indexed (parcel)");
+      answer("indexed");
+      assertThat(sink.lastWords()).contains("mine");
+    }
+    assertThat(isComplete("indexed")).isFalse();
+    database.query("drop index tallymark.mine");
+    try (Connector sink = start("indexed", database.url())) {
+      assertThat(versionsOnceComplete(sink, "indexed")).containsExactly("1", "1");
+    }
+  }
+
+  @Test
+  void soDoesATriggerThatDiscardsRows() throws Exception {
+    try (Connector sink = deployAndStore("filtered")) {
+      database.query(
+          """
+          create function discard() returns trigger language plpgsql as 'begin return null; end';
+          create trigger discard before insert on tallymark.filtered
+            for each row execute function discard()
+          """);
+      answer("filtered");
+      assertThat(sink.lastWords()).contains("trigger");
+    }
+    assertThat(isComplete("filtered")).isFalse();
+  }
+
+  /** Behind a pool, a connection outlives the server that has lost its last transactions. */
+  @Test
+  void aDatabaseThatGoesBackUnderAnOpenConnectionIsFilledAgain() throws Exception {
+    try (Connector sink = deployAndStore("undone")) {
+      database.query(
+          """
+          update tallymark._progress set cursor = null, complete_through = null
+            where table_name = 'undone';
+          delete from tallymark.undone
+          """);
+      answer("undone");
+      assertThat(versionsOnceComplete(sink, "undone")).hasSize(2);
+    }
+  }
+
+  /** A pool of transactions would hand such a statement to the next sink, which names it again. */
+  @Test
+  void itLeavesNoNamedStatementInItsSession() throws Exception {
+    try (Connector sink = deployAndStore("pooled")) {
+      database.query(
+          """
+          create function named() returns bigint language sql
+            as 'select count(*) from pg_prepared_statements';
+          alter table tallymark.pooled add column named bigint default named()
+          """);
+      answer("pooled");
+      assertThat(versionsOnceComplete(sink, "pooled")).hasSize(2);
+      assertThat(database.query("select max(named) from tallymark.pooled")).containsExactly("0");
+    }
+  }
+
+  @Test
+  void aTableWithoutVersionsGoesOnUnderAnyRoleAndItsOwnerAddsThem() throws Exception {
+    deployAndStore("earlier").close();
+    database.query(
+        """
+        alter table tallymark.earlier drop column _version;
+        create role team login;
+        grant usage on schema tallymark to team;
+        grant select, insert, update on all tables in schema tallymark to team
+        """);
+    answer("earlier");
+    try (Connector sink = start("earlier", database.url().replace("=test", "=team"))) {
+      assertThat(versionsOnceComplete(sink, "earlier")).containsExactly("none", "none");
+    }
+    answer("earlier");
+    try (Connector sink = start("earlier", database.url())) {
+      assertThat(versionsOnceComplete(sink, "earlier")).containsExactly("none", "none", "1");
+    }
+    assertThat(
+            database.query(
+                "select written_off from tallymark._progress where table_name = 'earlier'"))
+        .singleElement()
+        .asString()
+        .contains("d001");
+  }
+
+  /** Returns the running sink of a new program, which has stored one answer. */
+  private Connector deployAndStore(String name) throws Exception {
+    String source =
+        """
+        .decl NAME(parcel: symbol, at: time)
+        .output NAME
+        NAME(p, t) :- scan{parcel: p, at: t, status: "NAME"}.
+        """;
+    cluster.node("t0").insist("PUT", "/v1/programs/" + name, source.replace("NAME", name)).is(201);
+    answer(name);
+    Connector sink = start(name, database.url());
+    try {
+      assertThat(versionsOnceComplete(sink, name)).hasSize(1);
+    } catch (Exception | AssertionError e) {
+      sink.close();
+      throw e;
+    }
+    return sink;
+  }
+
+  private Connector start(String name, String url) throws Exception {
+    return new Connector(
+        temp, "postgres", "-c", cluster.dir(), "--program", name, "--every", "20ms", "--to", url);
+  }
+
+  private void answer(String name) throws Exception {
+    long at = ++second * 1_000;
+    var depot = cluster.node("d000-a");
+    depot.insist("POST", "/v1/facts/scan", scan("P", "d000", at).replace("arrive", name)).is(200);
+    depot.insist("POST", "/v1/close", "{\"through\": " + at + "}").is(200);
+  }
+
+  private boolean isComplete(String name) throws Exception {
+    return database
+        .query(
+            "select table_name from tallymark._progress where complete_through = to_timestamp(%d)"
+                .formatted(second))
+        .contains(name);
+  }
+
+  private List<String> versionsOnceComplete(Connector sink, String name) throws Exception {
+    Site.eventually(sink, "the table to be complete", () -> isComplete(name));
+    return database.query(
+        "select coalesce(to_jsonb(t)->>'_version', 'none') from tallymark.%s t order by at"
+            .formatted(name));
+  }
+}
