@@ -27,21 +27,18 @@ public final class Catalogs {
   private Catalogs() {}
 
   /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
-  public static Catalog member(Host machine, Genesis genesis) {
-    var copy = new Copy(machine.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(machine.name()));
-    var builds = new Builds(machine.clock(), copy);
-    builds.noteCurrent(machine.name());
-    Host host = machine.sendingOnly(Topic.CATALOG, builds::mayBeSent);
+  public static Catalog member(Host host, Genesis genesis) {
+    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT, Optional.of(host.name()));
     var offers = new Offers(host, copy, OFFERED_BYTES);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, copy, offers, builds);
+    var follower = new Follower(host, copy, offers);
     RestoredBackup.mergeIfAny(host, copy, follower);
     var forks = new ForkRepair(host, follower);
     var herald = new Herald(host, copy, offers);
     var survey = new Survey(host, copy, herald, fetch);
     Voter voter =
         voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, survey, herald, follower, builds)
+            ? new Voter(host, copy, survey, herald, follower)
             : null;
     host.network()
         .listen(
@@ -51,7 +48,6 @@ public final class Catalogs {
               switch (message) {
                 case Message.PullPage pull -> offers.send(from, pull);
                 case Message.Have have -> {
-                  builds.heard(from, have);
                   follower.heard(from, have);
                   herald.heard(from, have);
                   survey.heard(from, have);
@@ -93,11 +89,10 @@ public final class Catalogs {
   /** For a depot node. It loads nothing of Raft. */
   public static Catalog follower(Host host, Genesis genesis) {
     var copy = new Copy(host.disk(), genesis.fleet(), 0);
-    var builds = new Builds(host.clock(), copy);
     var offers = new Offers(host, copy, 0);
     var fetch = new PageFetch(host, copy);
-    var follower = new Follower(host, copy, offers, builds);
-    var loan = new SiteLoan(host.sendingOnly(Topic.CATALOG, builds::mayBeSent), copy, offers);
+    var follower = new Follower(host, copy, offers);
+    var loan = new SiteLoan(host, copy, offers);
     host.network()
         .listen(
             Topic.CATALOG,
@@ -109,8 +104,6 @@ public final class Catalogs {
                       node -> copy.isTally(node) || loan.borrowsFrom(node));
               if (message instanceof Message.PullPage pull) {
                 offers.send(from, pull);
-              } else if (message instanceof Message.Pull pull && pull.takesPages()) {
-                builds.noteCurrent(from);
               } else if (fetch.isUnderWay()) {
                 offers.withdrawAll(); // they are out of date, and their room is needed
               }

@@ -7,14 +7,11 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
-import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.SchemaChanges;
-import dev.tallymark.node.fleet.Site;
-import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -79,29 +76,6 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         .filter(item -> item.charAt(0) == PROGRAM)
         .map(item -> item.substring(1))
         .toList();
-  }
-
-  /** Whether the node must not have this news while it runs an older build. */
-  boolean hasNoveltyFor(String node) {
-    return items.entrySet().stream()
-        .filter(item -> item.getValue().length > 0)
-        .anyMatch(item -> isNovelty(item.getKey().charAt(0), new In(item.getValue()), node));
-  }
-
-  private static boolean isNovelty(char kind, In item, String node) {
-    return switch (kind) {
-      case PROGRAM -> Novelty.isIn(Deployment.read(item));
-      case TABLE -> Novelty.isIn(StaticTable.read(item));
-      case SITE -> {
-        Site site = Forms.readSite(item);
-        yield site.nodes().contains(node)
-            && site.status()
-                .pauseStage()
-                .filter(stage -> stage != SitePause.Stage.OVER)
-                .isPresent();
-      }
-      default -> false;
-    };
   }
 
   static String programItem(String name) {

@@ -34,7 +34,6 @@ final class Follower implements Catalog {
   private final Host host;
   private final Copy copy;
   private final Offers offers;
-  private final Builds builds;
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
@@ -48,8 +47,7 @@ final class Follower implements Catalog {
   private int polled;
   private boolean syncDue;
 
-  Follower(Host host, Copy copy, Offers offers, Builds builds) {
-    this.builds = builds;
+  Follower(Host host, Copy copy, Offers offers) {
     this.offers = offers;
     this.host = host;
     this.copy = copy;
@@ -100,11 +98,6 @@ final class Follower implements Catalog {
       host.clock().after(0, () -> done.accept(Outcome.REFUSED));
       return;
     }
-    // Here, and not only at the leader, since that may be the older node.
-    if (builds.holdsUp(change)) {
-      host.clock().after(RESEND_MILLIS, () -> done.accept(Outcome.UNKNOWN));
-      return;
-    }
     long versionAtCall = copy.version();
     long calledAt = host.clock().steadyMillis();
     Runnable submit =
@@ -138,11 +131,6 @@ final class Follower implements Catalog {
   @Override
   public void refresh(Consumer<Boolean> done) {
     ask(Optional.empty(), READ_MILLIS, outcome -> done.accept(outcome != Outcome.UNKNOWN));
-  }
-
-  @Override
-  public List<String> olderNodes() {
-    return builds.olderNodes();
   }
 
   @Override

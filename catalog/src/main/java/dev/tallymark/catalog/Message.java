@@ -30,8 +30,6 @@ sealed interface Message {
       implements Message {
     /** How it is written. */
     enum Shape {
-      /** Without the last field, as older builds write it. */
-      OLDER,
       /** With one byte in place of the fields after the version, if they say nothing. */
       BRIEF,
       FULL
@@ -41,21 +39,13 @@ sealed interface Message {
       this(version, history, refusedIds, addedIn, takesPages, Shape.FULL);
     }
 
-    /** As an older build says it. */
     Have(long version) {
-      this(version, 0, List.of(), 0, false, Shape.OLDER);
+      this(version, 0, List.of(), 0, false, Shape.BRIEF);
     }
 
-    /**
-     * Every change brings one from every node. Earlier builds of version 3 drop a brief one, and
-     * ask again.
-     */
+    /** Every change brings one from every node. */
     Have asReceipt() {
       return new Have(version, history, refusedIds, addedIn, takesPages, Shape.BRIEF);
-    }
-
-    boolean showsBuild() {
-      return shape != Shape.OLDER;
     }
 
     private void write(Out out) {
@@ -67,24 +57,20 @@ sealed interface Message {
           || shape == Shape.FULL) {
         out.fixed(history).list(refusedIds, (id, o) -> o.natural(id)).fixed(addedIn);
       }
-      if (showsBuild()) {
-        out.flag(takesPages);
-      }
+      out.flag(takesPages);
     }
 
     private static Have read(In message) {
       long version = message.natural();
       byte[] rest = message.rest();
       if (rest.length <= 1) {
-        return new Have(
-            version, 0, List.of(), 0, false, rest.length == 0 ? Shape.OLDER : Shape.BRIEF);
+        return new Have(version);
       }
       var in = new In(rest);
       long history = in.fixed();
       List<Long> refusedIds = in.list(In::natural);
       long addedIn = in.fixed();
-      Shape shape = in.hasMore() ? Shape.FULL : Shape.OLDER;
-      return new Have(version, history, refusedIds, addedIn, in.hasMore() && in.flag(), shape);
+      return new Have(version, history, refusedIds, addedIn, in.flag());
     }
   }
 

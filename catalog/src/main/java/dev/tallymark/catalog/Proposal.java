@@ -1,7 +1,6 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Optional;
@@ -70,23 +69,6 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
           Change.Admit _ ->
           Optional.empty();
     };
-  }
-
-  /** The same for a log that a voter of an older build must read too. Empty if that could not. */
-  Optional<Proposal> byOldRules() {
-    Change inner = change instanceof Change.ByCaller asked ? asked.change() : change;
-    return inner instanceof Change.ChargeGuesses
-            || Novelty.isIn(inner)
-            || inner instanceof Change.SkipVersions
-            || inner instanceof Change.BeginMerge
-            || inner instanceof Change.NarrowGap
-            || inner instanceof Change.ReleaseTwin
-            || inner instanceof Change.ReportCloses
-            || inner instanceof Change.ReportPause
-            || inner instanceof Change.ReportTail
-            || (inner instanceof Change.Admit admit && !admit.endedStreams().isEmpty())
-        ? Optional.empty()
-        : Optional.of(new Proposal(id, basis, change, false));
   }
 
   static String tokenSubject(String hash) {

@@ -4,8 +4,6 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -31,9 +29,6 @@ final class Rejoin {
   private final Consumer<Image> done;
 
   private final SortedSet<String> unheard = new TreeSet<>();
-
-  /** The other voters that run a build from before {@link Proposal#byCurrentRules}. */
-  private final Set<String> older = new HashSet<>();
 
   private boolean anotherHasStarted;
   private boolean running;
@@ -66,10 +61,8 @@ final class Rejoin {
   void asked(String from, In in) {
     var out = new Out().flag(running);
     boolean first = in.flag();
-    noteBuild(from, in);
     store.load().write(out);
     copy.whole().write(out);
-    out.flag(true);
     byte[] frame = wire.frame(from, Wire.Kind.TELL, out.toBytes());
     // Addressed now: a later start of the asker must not take this for its own answer.
     turns.take(() -> turns.whenDurable(() -> wire.send(from, frame)));
@@ -85,24 +78,10 @@ final class Rejoin {
     anotherHasStarted |= !in.flag();
     Image joined = store.load().join(Image.read(in));
     copy.learn(Delta.read(in));
-    noteBuild(from, in);
     turns.take(() -> store.replace(joined));
     unheard.remove(from);
     if (unheard.isEmpty()) {
       allHeard();
-    }
-  }
-
-  /** Every start of a voter is an exchange with each other one, so this is never out of date. */
-  boolean allKnowCurrentRules() {
-    return older.isEmpty();
-  }
-
-  private void noteBuild(String voter, In rest) {
-    if (rest.hasMore() && rest.flag()) {
-      older.remove(voter);
-    } else {
-      older.add(voter);
     }
   }
 
@@ -142,6 +121,6 @@ final class Rejoin {
   }
 
   private void ask(String voter, boolean first) {
-    wire.send(voter, Wire.Kind.ASK, new Out().flag(first).flag(true).toBytes());
+    wire.send(voter, Wire.Kind.ASK, new Out().flag(first).toBytes());
   }
 }

@@ -18,7 +18,6 @@ import io.microraft.transport.Transport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +51,6 @@ final class Voter implements Transport {
   private final Survey survey;
   private final Herald herald;
   private final Catalog catalog;
-  private final Builds builds;
   private final Turns turns;
   private final Store store;
   private final RaftForms forms;
@@ -67,8 +65,7 @@ final class Voter implements Transport {
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog, Builds builds) {
-    this.builds = builds;
+  Voter(Host host, Copy copy, Survey survey, Herald herald, Catalog catalog) {
     this.herald = herald;
     this.survey = survey;
     this.catalog = catalog;
@@ -128,15 +125,7 @@ final class Voter implements Transport {
   }
 
   private void submit(RaftNode node, Message.Request request) {
-    Optional<Proposal> proposal =
-        rejoin.allKnowCurrentRules()
-            ? request.proposal()
-            : request.proposal().flatMap(Proposal::byOldRules);
-    if (request.proposal().isPresent()
-        && (proposal.isEmpty() || builds.holdsUp(proposal.get().change()))) {
-      underWay.remove(request.id());
-      return;
-    }
+    Optional<Proposal> proposal = request.proposal();
     CompletableFuture<Ordered<Catalog.Outcome>> result =
         proposal.isPresent()
             ? node.replicate(LedgerMachine.operation(proposal.get()))
@@ -197,7 +186,7 @@ final class Voter implements Transport {
                 new LedgerMachine(
                     copy,
                     host.random(),
-                    rejoin.allKnowCurrentRules() ? survey.doubtfulAfter() : OptionalLong.empty(),
+                    survey.doubtfulAfter(),
                     fleet -> turns.whenDurable(() -> learn(fleet))))
             .build();
     raft = node;

@@ -116,7 +116,7 @@ class HistoryRoomTest {
     Proposal old = Proposal.read(new In(Arrays.copyOf(entry, entry.length - 1)));
 
     assertThat(ledger.apply(old)).isEqualTo(Outcome.REFUSED);
-    assertThat(Proposal.read(new In(entry)).byOldRules()).contains(old);
+    assertThat(old.byCurrentRules()).isFalse();
   }
 
   private Outcome add(String author, int characters) {

@@ -31,7 +31,6 @@ public final class FakeCatalog {
   private final List<Fleet> versions = new ArrayList<>();
   private final Map<String, View> views = new TreeMap<>();
   private final Set<String> cutOff = new HashSet<>();
-  private List<String> olderNodes = List.of();
   private boolean down;
   private long maxLagMillis = 2;
 
@@ -93,11 +92,6 @@ public final class FakeCatalog {
     views.values().forEach(View::hearLater);
   }
 
-  /** What every node is told of the builds. It holds no change back. */
-  public void setOlderNodes(List<String> nodes) {
-    olderNodes = nodes;
-  }
-
   /** Each request, reply and piece of news takes up to this long. */
   public void setMaxLagMillis(long millis) {
     maxLagMillis = millis;
@@ -122,11 +116,6 @@ public final class FakeCatalog {
     @Override
     public Fleet current() {
       return current;
-    }
-
-    @Override
-    public List<String> olderNodes() {
-      return olderNodes;
     }
 
     @Override

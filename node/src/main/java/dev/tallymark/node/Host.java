@@ -1,6 +1,5 @@
 package dev.tallymark.node;
 
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -55,28 +54,6 @@ public record Host(
                     listener.receive(from, body);
                   }
                 });
-          }
-        };
-    return new Host(name, clock, random, filtered, disk, threads, watchdog, trace);
-  }
-
-  /**
-   * The same host, which drops each message of the topic that fails the test of its receiver and
-   * body.
-   */
-  public Host sendingOnly(Topic guarded, BiPredicate<String, byte[]> allowed) {
-    var filtered =
-        new Network() {
-          @Override
-          public void send(String to, Topic topic, byte[] body) {
-            if (topic != guarded || allowed.test(to, body)) {
-              network.send(to, topic, body);
-            }
-          }
-
-          @Override
-          public void listen(Topic topic, Listener listener) {
-            network.listen(topic, listener);
           }
         };
     return new Host(name, clock, random, filtered, disk, threads, watchdog, trace);

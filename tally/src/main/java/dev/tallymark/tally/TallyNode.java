@@ -594,19 +594,10 @@ public final class TallyNode implements Tally {
     LaneShard part = LaneShard.read(in);
     if (part.isAnswers()) {
       requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
-    } else if (Note.read(in) instanceof Note note && !isLoanToOlderBuild(from, note, in)) {
+    } else {
+      Note note = Note.read(in);
       threadOf(part).handBerth(berth -> berth.receive(from, note));
     }
-  }
-
-  /**
-   * An older build would pass over the held answers in this one's checkpoints, and so lose them. It
-   * gets no offer, and has the depots replay their logs or waits for its upgrade. The note itself
-   * must show the build, since a node that has joined may not have been told.
-   */
-  private boolean isLoanToOlderBuild(String from, Note note, In rest) {
-    return (note instanceof Note.Ask || note instanceof Note.Pull)
-        && (!Note.showsBuild(rest) || catalog.olderNodes().contains(from));
   }
 
   private void receiveReply(String from, byte[] body) {

@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,14 +44,6 @@ public interface Catalog {
    */
   default boolean sharesHistoryWith(String node) {
     return true;
-  }
-
-  /**
-   * The nodes that a tally node knows to run an older build. While there are any, a change with a
-   * {@link Novelty} is not made, and its outcome is unknown.
-   */
-  default List<String> olderNodes() {
-    return List.of();
   }
 
   /** Why this node's copy cannot follow the catalog, in words for an operator. */

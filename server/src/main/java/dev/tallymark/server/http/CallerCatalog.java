@@ -3,7 +3,6 @@ package dev.tallymark.server.http;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -44,11 +43,6 @@ record CallerCatalog(Catalog catalog, Change.Caller caller, Optional<InTime> inT
   @Override
   public void refresh(Consumer<Boolean> done) {
     catalog.refresh(done);
-  }
-
-  @Override
-  public List<String> olderNodes() {
-    return catalog.olderNodes();
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.tallymark.server.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,15 +44,6 @@ public final class Problem extends RuntimeException {
     return new Problem(
         503,
         "Most of the tally nodes could not be reached, so the change may or may not take effect. Send it again.");
-  }
-
-  static Problem awaitsUpgrade(List<String> olderNodes) {
-    return new Problem(
-        503,
-        "This needs a plan that an older build cannot read, and %s still runs one%s. Send it again when the upgrade is over."
-            .formatted(
-                olderNodes.getFirst(),
-                olderNodes.size() > 1 ? ", as do " + (olderNodes.size() - 1) + " more" : ""));
   }
 
   static Problem overloaded() {

@@ -13,7 +13,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
@@ -359,7 +358,7 @@ final class ProgramCalls {
             exchange.requireValidToken();
           }
           if (outcome == Catalog.Outcome.UNKNOWN) {
-            throw unknownOutcome(session, change);
+            throw Problem.noQuorum();
           }
           examiner.settled(
               change.name(), session.ask(machines -> machines.catalog().current()).version());
@@ -404,14 +403,6 @@ final class ProgramCalls {
             replyWithAnalysis(exchange, program, body);
           }
         });
-  }
-
-  /** Why the catalog has not confirmed a change that may have a plan in it. */
-  static Problem unknownOutcome(Session<Tally> session, Change change) {
-    List<String> older = session.ask(machines -> machines.catalog().olderNodes());
-    return !older.isEmpty() && Novelty.isIn(change)
-        ? Problem.awaitsUpgrade(older)
-        : Problem.noQuorum();
   }
 
   private static Problem nameNotFree(String name, List<String> uninformed) {

@@ -159,7 +159,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
               (machines, done) -> machines.catalog().propose(proposal, done),
               outcome -> {
                 if (outcome == Catalog.Outcome.UNKNOWN) {
-                  throw ProgramCalls.unknownOutcome(session, proposal);
+                  throw Problem.noQuorum();
                 }
                 if (outcome == Catalog.Outcome.REFUSED) {
                   long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Format;
 import dev.tallymark.seal.Out;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -130,7 +131,7 @@ class RocksStoreTest {
     try (Store store =
         new RocksPlace(data.resolve("not/yet"), RocksSettings.DEPOT, _ -> Optional.of("no"))
             .open()) {
-      assertThat(store.get(RocksStore.FORMAT)).containsExactly(3);
+      assertThat(store.get(RocksStore.FORMAT)).containsExactly(Format.STORE.version());
     }
   }
 

@@ -34,7 +34,7 @@ public sealed interface Note {
   default void send(Host host, String to, LaneShard part) {
     Out out = part.write(new Out());
     switch (this) {
-      case Ask(long name) -> out.octet(0).fixed(name).flag(true);
+      case Ask(long name) -> out.octet(0).fixed(name);
       case Offer(
               long name,
               long version,
@@ -49,22 +49,12 @@ public sealed interface Note {
               .bytes(summary)
               .flag(servesAll)
               .flag(goesBack);
-      case Pull(long name, byte[] cursor) -> out.octet(2).fixed(name).bytes(cursor).flag(true);
+      case Pull(long name, byte[] cursor) -> out.octet(2).fixed(name).bytes(cursor);
       case Piece(long name, byte[] body, byte[] next) ->
           out.octet(3).fixed(name).bytes(body).bytes(next);
       case Withdrawn(long name) -> out.octet(4).fixed(name);
     }
     host.network().send(to, Topic.COPY, out.toBytes());
-  }
-
-  /**
-   * Whether the sender of an ask or a pull can read this build's checkpoints. It says so in a last
-   * flag, which builds of version 2 neither write nor read.
-   *
-   * @param rest what {@link #read} has left of that note
-   */
-  static boolean showsBuild(In rest) {
-    return rest.hasMore() && rest.flag();
   }
 
   /** After the part. */

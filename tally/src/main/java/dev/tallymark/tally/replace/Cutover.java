@@ -12,7 +12,6 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Novelty;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Site;
@@ -245,8 +244,6 @@ final class Cutover {
         enough -> {
           if (enough) {
             then.run();
-          } else if (Witnesses.lackAnUpgrade(catalog.current(), catalog.olderNodes())) {
-            finish(new ReplaceOutcome.AwaitsUpgrade(catalog.olderNodes()));
           } else {
             finish(new ReplaceOutcome.TooFewDepots());
           }
@@ -489,9 +486,6 @@ final class Cutover {
             finish(new ReplaceOutcome.CannotStart(failures));
           } else if (!awaited.isEmpty()) {
             finish(new ReplaceOutcome.SwitchedOff(List.copyOf(awaited)));
-          } else if (!catalog.olderNodes().isEmpty()
-              && schedules.stream().anyMatch(one -> Novelty.isIn(one.draft()))) {
-            finish(new ReplaceOutcome.AwaitsUpgrade(catalog.olderNodes()));
           } else {
             then.accept(schedules);
           }

@@ -56,9 +56,6 @@ public sealed interface ReplaceOutcome {
   /** Some tally node has not yet worked out again how far subscribers had come. */
   record Unsure() implements ReplaceOutcome {}
 
-  /** These nodes run an older build, which could not read the new versions. */
-  record AwaitsUpgrade(List<String> nodes) implements ReplaceOutcome {}
-
   /** Too few depots replied. */
   record TooFewDepots() implements ReplaceOutcome {}
 

@@ -229,14 +229,6 @@ public final class Witnesses {
     }
   }
 
-  /** Older builds witness nothing, so while these nodes run one, too few sites can. */
-  static boolean lackAnUpgrade(Fleet fleet, List<String> olderNodes) {
-    List<Site> sites = openSites(fleet);
-    var upgraded = new HashSet<>(sites.stream().flatMap(Witnesses::members).toList());
-    olderNodes.forEach(upgraded::remove);
-    return !isHalf(sites, upgraded);
-  }
-
   static boolean isHalf(List<Site> sites, Set<String> saved) {
     return 2 * sites.stream().filter(site -> members(site).allMatch(saved::contains)).count()
         >= sites.size();
