@@ -43,16 +43,6 @@ public final class Calls {
 
   public JsonNode call(String method, String path, String body)
       throws IOException, InterruptedException {
-    return nodes.insist(
-        node -> {
-          try {
-            return nodes.once(node, method, path, body);
-          } catch (Refused e) {
-            throw e;
-          } catch (IOException e) {
-            onFailure.accept(node, e);
-            throw e;
-          }
-        });
+    return nodes.call(method, path, body, onFailure);
   }
 }

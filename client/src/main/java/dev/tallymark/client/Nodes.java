@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -23,9 +22,6 @@ import tools.jackson.databind.json.JsonMapper;
  * outcome is unknown goes to the next node, until one gives a definite reply.
  */
 final class Nodes {
-  private static final long FIRST_PAUSE_MILLIS = 25;
-  private static final long LONGEST_PAUSE_MILLIS = 1_000;
-
   // Even at three bytes a character this is below what a depot takes at once.
   private static final int MAX_BODY_CHARS = 5 << 20;
   private static final int MIN_BODY_CHARS = 4 << 10;
@@ -34,6 +30,11 @@ final class Nodes {
   /** These only add to what a depot has, or change nothing. */
   private static final Pattern HARMLESS_WHEN_LATE =
       Pattern.compile("/v1/(facts/.*|close|sources|drafts/.*|programs/[^/]*/why)");
+
+  /** The calls that a scan can wait behind. Two tries of one may be under way at once. */
+  private static final Pattern HEDGED =
+      Pattern.compile(
+          "(POST /v1/(facts/.*|close)|GET /v1/(schema|clock)|(GET|PUT) /v1/sources)(\\?.*)?");
 
   /**
    * One try at one node. Any {@code IOException} but {@link Refused} leaves the outcome unknown.
@@ -47,7 +48,8 @@ final class Nodes {
   private final String token;
   private final HttpClient http;
   private final Patience patience;
-  private volatile int lastGood;
+  private final Retries retries;
+  private final Hedges hedges;
   private volatile int bodyChars = MAX_BODY_CHARS;
 
   /**
@@ -63,6 +65,8 @@ final class Nodes {
     this.urls = List.copyOf(urls);
     this.token = token;
     this.patience = patience;
+    retries = new Retries(this.urls, patience.call());
+    hedges = new Hedges(http, this.urls, patience.attempt());
   }
 
   List<URI> urls() {
@@ -74,25 +78,21 @@ final class Nodes {
   }
 
   JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
-    return insist(node -> once(node, method, path, body));
+    return call(method, path, body, (_, _) -> {});
+  }
+
+  JsonNode call(String method, String path, String body, BiConsumer<URI, IOException> onFailure)
+      throws IOException, InterruptedException {
+    Optional<Retries.Hedge> hedge =
+        HEDGED.matcher(method + " " + path).matches()
+            ? Optional.of(hedges.forBody(body.length()))
+            : Optional.empty();
+    return retries.insist(node -> once(node, method, path, body), hedge, onFailure);
   }
 
   /** Asks each node once at most, and gives nothing if none has a definite reply. */
   Optional<JsonNode> getIfServed(String path) throws Refused, InterruptedException {
-    int first = lastGood;
-    for (int tries = 0; tries < urls.size(); tries++) {
-      int index = (first + tries) % urls.size();
-      try {
-        JsonNode reply = once(urls.get(index), "GET", path, "");
-        lastGood = index;
-        return Optional.of(reply);
-      } catch (Refused e) {
-        throw e;
-      } catch (IOException _) {
-        // The next node may serve it.
-      }
-    }
-    return Optional.empty();
+    return retries.oneRound(node -> once(node, "GET", path, ""));
   }
 
   JsonNode once(URI node, String method, String path, String body)
@@ -124,17 +124,9 @@ final class Nodes {
    */
   Posted postLines(String path, List<String> lines, BiConsumer<URI, IOException> onFailure)
       throws IOException, InterruptedException {
-    return insist(
-        node -> {
-          try {
-            return postLines(node, path, lines);
-          } catch (Refused e) {
-            throw e;
-          } catch (IOException e) {
-            onFailure.accept(node, e);
-            throw e;
-          }
-        });
+    long chars = lines.stream().mapToLong(String::length).sum();
+    return retries.insist(
+        node -> postLines(node, path, lines), Optional.of(hedges.forBody(chars)), onFailure);
   }
 
   private Posted postLines(URI node, String path, List<String> lines)
@@ -235,35 +227,13 @@ final class Nodes {
   }
 
   <T> T insist(Attempt<T> attempt) throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + patience.call().toNanos();
-    int first = lastGood;
-    for (int tries = 0; ; tries++) {
-      int index = (first + tries) % urls.size();
-      try {
-        T result = attempt.at(urls.get(index));
-        lastGood = index;
-        return result;
-      } catch (Refused e) {
-        throw e;
-      } catch (IOException e) {
-        if (System.nanoTime() - deadline > 0) {
-          throw new IOException(
-              "none of " + urls + " gave a reply, so the outcome is unknown. Last: " + e, e);
-        }
-        pause(tries + 1);
-      }
-    }
+    return retries.insist(attempt, Optional.empty(), (_, _) -> {});
   }
 
-  /**
-   * Only once every node has failed; longer each time, and at random, so that clients spread out.
-   */
+  /** Waits each time that every node has failed once more. */
   void pause(int failures) throws InterruptedException {
     if (failures % urls.size() == 0) {
-      long most =
-          Math.min(
-              LONGEST_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << Math.min(10, failures / urls.size()));
-      Thread.sleep(ThreadLocalRandom.current().nextLong(most / 2, most));
+      Thread.sleep(Retries.pauseAfter(failures / urls.size()));
     }
   }
 

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * How long a client waits.
  *
- * @param attempt for one node's reply, before it asks the next
+ * @param attempt for one node's reply, before it gives that try up. A scanner's calls go to a
+ *     second node much sooner
  * @param call for a reply from any node, before it gives up with the outcome unknown
  * @param silence for the next line of a stream, before it takes the node for dead
  */

@@ -48,7 +48,7 @@ class ClientTest {
 
     assertThat(depot.append("scan", List.of("x", "y", "z"), DepotClient.Late.DROP))
         .containsExactly(1);
-    assertThat(requests).containsExactly("a x\ny\nz\n", "b x\ny\nz\n", "a x\nz\n", "b x\nz\n");
+    assertThat(requests).containsExactly("a x\ny\nz\n", "b x\ny\nz\n", "b x\nz\n");
   }
 
   @Test

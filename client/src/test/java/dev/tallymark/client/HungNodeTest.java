@@ -1,0 +1,114 @@
+package dev.tallymark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.client.DepotClient.Late;
+import dev.tallymark.client.FakeNodes.Reply;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** No try times out here, so a client that waits for a hung node never returns. */
+@Timeout(60)
+class HungNodeTest {
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final Patience ENDLESS = new Patience(DAY, DAY, DAY);
+  private static final List<String> LARGE = Collections.nCopies(1_000, "x".repeat(100));
+
+  private final FakeNodes nodes = new FakeNodes();
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void everyCallOfAScannerGetsPastHungNodes() throws Exception {
+    URI[] site = {hung(), hung(), nodes.start(_ -> Reply.ok("{'now': 7}"))};
+    assertThat(depot(site).append("scan", List.of("x"), Late.DROP)).isEmpty();
+    assertThat(depot(site).offer("scan", LARGE, Late.DROP))
+        .containsOnly(new DepotClient.Fate.Stored());
+    assertThat(depot(site).clock().path("now").asInt()).isEqualTo(7);
+    depot(site).closeThrough(1);
+    var commands = new Calls(List.of(site), "token", ENDLESS, Trust.SYSTEM, (_, _) -> {});
+    assertThat(commands.get("/v1/schema?confirm=true").has("now")).isTrue();
+  }
+
+  @Test
+  void theOtherNodeIsAskedAgainUntilItHasTakenOver() throws Exception {
+    var calls = new AtomicInteger();
+    URI heir = nodes.start(_ -> new Reply(calls.incrementAndGet() < 3 ? 503 : 200, "{}"));
+    assertThat(depot(hung(), heir).append("scan", List.of("x"), Late.DROP)).isEmpty();
+    assertThat(calls).hasValue(3);
+  }
+
+  @Test
+  void aSlowReplyStillCountsAfterTheCopyHasLeft() throws Exception {
+    var copied = new CountDownLatch(1);
+    URI slow =
+        nodes.start(
+            _ -> {
+              copied.await();
+              return Reply.ok("{'late': [0]}");
+            });
+    URI hangs =
+        nodes.start(
+            _ -> {
+              copied.countDown();
+              return never();
+            });
+    assertThat(depot(slow, hangs).append("scan", List.of("x"), Late.KEEP)).containsExactly(0);
+  }
+
+  @Test
+  void aLargeBodyIsNotCopiedWhileItsNodeKeepsUpWithTheOthers() throws Exception {
+    var probes = new CountDownLatch(3);
+    var copies = new AtomicInteger();
+    URI busy =
+        nodes.start(
+            request -> {
+              if (request.method().equals("POST")) {
+                probes.await();
+              }
+              probes.countDown();
+              return Reply.ok("{}");
+            });
+    URI other =
+        nodes.start(
+            request -> {
+              copies.addAndGet(request.method().equals("POST") ? 1 : 0);
+              Thread.sleep(3_000);
+              return Reply.ok("{}");
+            });
+    assertThat(depot(busy, other).append("scan", LARGE, Late.DROP)).isEmpty();
+    assertThat(copies).hasValue(0);
+  }
+
+  @Test
+  void aLargeBodyLeavesANodeThatHoldsItAndCannotServe() throws Exception {
+    URI cutOff =
+        nodes.start(request -> request.method().equals("POST") ? never() : new Reply(503, "{}"));
+    URI well = nodes.start(_ -> Reply.ok("{}"));
+    assertThat(depot(cutOff, well).append("scan", LARGE, Late.DROP)).isEmpty();
+  }
+
+  private URI hung() throws IOException {
+    return nodes.start(_ -> never());
+  }
+
+  private static Reply never() throws InterruptedException {
+    Thread.sleep(DAY);
+    throw new AssertionError();
+  }
+
+  private static DepotClient depot(URI... site) {
+    return new DepotClient(List.of(site), "token", ENDLESS);
+  }
+}
