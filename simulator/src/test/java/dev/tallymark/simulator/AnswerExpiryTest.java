@@ -83,6 +83,23 @@ class AnswerExpiryTest {
   }
 
   @Test
+  void nobodyIsToldOfAnExpiryUntilItTakesAnAnswer() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    keepAnswers(fleet, 3 * DAY);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.scan("p", "d000", 9 * DAY, "arrive");
+    fleet.close(10 * DAY, "d000");
+    fleet.world.run(REAPED);
+    assertThat(fleet.events("t0", seen, Optional.empty()))
+        .hasExactlyElementsOfTypes(Tally.Answer.class, Tally.Progress.class);
+
+    fleet.close(13 * DAY, "d000");
+    fleet.world.run(REAPED);
+    assertThat(fleet.events("t0", seen, Optional.empty()))
+        .hasExactlyElementsOfTypes(Tally.Expired.class, Tally.Progress.class);
+  }
+
+  @Test
   void overThirtyDaysTheDiskOfATallyNodeLevelsOff() {
     var fleet = new ScriptedFleet(2, 2, 1);
     keepAnswers(fleet, 3 * DAY);

@@ -314,6 +314,26 @@ final class AnswerLog {
     }
   }
 
+  /**
+   * Looks for an answer that would expire with this time, among so many at each call. It says
+   * whether the search goes on.
+   */
+  BooleanSupplier findAnswerThrough(long time, int step, Runnable ifFound) {
+    long end = length();
+    long[] next = {0};
+    return () -> {
+      List<Entry> entries = removed ? List.of() : entries(next[0], end, step);
+      for (Entry entry : entries) {
+        if (entry.tuple.stamp() <= time && entry.tuple.stamp() != Time.NEVER) {
+          ifFound.run();
+          return false;
+        }
+        next[0] = entry.position + 1;
+      }
+      return !entries.isEmpty();
+    };
+  }
+
   /** Frees the disk of expired answers, so many at each call. It says whether there are more. */
   BooleanSupplier sweep(int step) {
     long end = length();

@@ -32,6 +32,9 @@ final class Reaper {
   /** Each does a little, and says whether there is more. */
   private final Deque<BooleanSupplier> sweeps = new ArrayDeque<>();
 
+  /** By program: how far its log has been searched for a first answer to expire. */
+  private final Map<Long, Long> searchedThrough = new HashMap<>();
+
   private Map<Long, Long> progressSeen = new HashMap<>();
   private long thinnedThrough = Time.NEVER;
 
@@ -66,15 +69,32 @@ final class Reaper {
       seen.put(log.program(), log.progress() == Time.FOR_EVER ? progress : log.progress());
       long through = progress < Time.NEVER + keep ? Time.NEVER : progress - keep;
       latest = Math.max(latest, through);
-      if (isDue(through, log.expiredThrough(), keep)) {
-        log.expireThrough(through);
-        sweeps.add(log.sweep(ITEMS_A_TURN));
+      long done =
+          Math.max(log.expiredThrough(), searchedThrough.getOrDefault(log.program(), Time.NEVER));
+      if (isDue(through, done, keep)) {
+        expireIfAnyIsOld(log, through);
       }
     }
+    searchedThrough.keySet().retainAll(seen.keySet());
     progressSeen = seen;
     if (isDue(latest, thinnedThrough, keep)) {
       thinnedThrough = latest;
       sweeps.add(evidence.thin(latest, ITEMS_A_TURN));
+    }
+  }
+
+  /** Readers are told of an expiry, so there is none until it takes a program's first answer. */
+  private void expireIfAnyIsOld(AnswerLog log, long through) {
+    Runnable expire =
+        () -> {
+          log.expireThrough(through);
+          sweeps.add(log.sweep(ITEMS_A_TURN));
+        };
+    if (log.expiredThrough() == Time.NEVER) {
+      searchedThrough.put(log.program(), through);
+      sweeps.add(log.findAnswerThrough(through, ITEMS_A_TURN, expire));
+    } else {
+      expire.run();
     }
   }
 
