@@ -9,6 +9,10 @@
  * Writes are numbered, and a log is the set of its writes. Left out: creating the log, warming
  * the spare, and copying in chunks (a copy has two steps: drop what differs, then take the rest).
  *
+ * A term's random id is the number of its session, which no fault takes back, and an ancestry is a
+ * set of those. With ROLLBACKS the whole site may go back to an image and on from there, which
+ * forgives what it had acked. A disk from the abandoned time may then return. No twin ever speaks.
+ *
  * Each BROKEN_ switch takes one rule away, and must make an assertion fail.
  */
 
@@ -28,16 +32,23 @@
 #define LOSSES 2 /* empty or old disks, each after the one before has been mended */
 #endif
 
+#ifndef ROLLBACKS
+#define ROLLBACKS 0
+#endif
+
 #define NOBODY 3
 #define has(big, small) (((big) & (small)) == (small))
 #define size(log) (((log) & 1) + ((log) >> 1 & 1) + ((log) >> 2 & 1))
 #define max(x, y) ((x) > (y) -> (x) : (y))
 
-typedef Disk { byte log; byte term; byte synced; byte epoch; bool fenced; bool recruited }
+typedef Disk {
+  byte log; byte term; byte synced; byte ancestry; byte epoch; bool fenced; bool recruited
+}
 
 Disk disk[3];
 Disk backup;
 byte backedUp = NOBODY;
+Disk image;
 
 /* In memory. */
 bool whole[3];
@@ -50,6 +61,7 @@ mtype phase[3] = IDLE;
 byte peer[3] = NOBODY;
 byte sentLog[3];
 byte sentTerm[3];
+byte sentAncestry[3];
 bool offered[3];
 bool adopted[3];
 byte peerDurable[3];
@@ -63,7 +75,7 @@ byte askedReplica[3];
 
 /* What clients have been told, and the budget of faults. */
 byte acked;
-byte writes, sessions, crashes, losses;
+byte writes, sessions, crashes, losses, rollbacks;
 byte unmended; /* 0, or 1 + the number of writes that had begun when a disk lost data */
 
 #define view(n) disk[n].epoch
@@ -73,12 +85,20 @@ byte unmended; /* 0, or 1 + the number of writes that had begun when a disk lost
 #define copies(set) (has(disk[0].log, set) + has(disk[1].log, set) + has(disk[2].log, set))
 #define answered(n) (follows[peer[n]] == (n))
 
-#ifdef BROKEN_LONGEST_LOG_WINS
-#define stronger(x, y) (size(disk[x].log) > size(disk[y].log))
+/* A copy that knows the other's last term knows all before it. */
+#define descends(x, y) (has(disk[x].ancestry, disk[y].ancestry) && disk[x].ancestry != disk[y].ancestry)
+#define holds(x, y) has(disk[x].log, disk[y].log)
+#define laterEpoch(x, y) (disk[x].synced / 16 > disk[y].synced / 16)
+
+#if defined(BROKEN_LONGEST_LOG_WINS)
+#define wins(x, y) (size(disk[x].log) >= size(disk[y].log))
+#elif defined(BROKEN_LATER_TERM_WINS)
+#define wins(x, y) (holds(x, y) || (!holds(y, x) && disk[x].synced >= disk[y].synced))
 #else
-#define stronger(x, y) (disk[x].synced > disk[y].synced || \
-  (disk[x].synced == disk[y].synced && size(disk[x].log) > size(disk[y].log)))
+#define wins(x, y) (disk[y].synced == 0 || (disk[x].synced > 0 && \
+  (holds(x, y) || (!holds(y, x) && (descends(x, y) || (!descends(y, x) && laterEpoch(x, y)))))))
 #endif
+#define forked(x, y) (!wins(x, y) && !wins(y, x))
 
 #ifdef BROKEN_STALE_SURVIVOR
 #define maySurvive(n) member(n)
@@ -140,8 +160,13 @@ inline greet(node, other) {
 }
 
 inline copy(from, to) {
-  to.log = from.log; to.term = from.term; to.synced = from.synced;
+  to.log = from.log; to.term = from.term; to.synced = from.synced; to.ancestry = from.ancestry;
   to.epoch = from.epoch; to.fenced = from.fenced; to.recruited = from.recruited
+}
+
+inline rollBack(machine) {
+  restart(machine);
+  copy(image, disk[machine])
 }
 
 #define free(n) (oriented[n] && !disk[n].fenced)
@@ -159,10 +184,13 @@ end:
        epoch++; owner[epoch] = owner[epoch - 1]; replica[epoch] = replica[epoch - 1];
        learn(n, epoch); oriented[n] = true }
 
-  /* The owner reconciles. */
-  :: d_step { owner[view(n)] == n && mayGreet(n, replica[view(n)]) ->
+  /* The owner reconciles. At a fork the site stops, and only a rollback may cause one. */
+  :: d_step { owner[view(n)] == n && mayGreet(n, replica[view(n)]) && forked(n, replica[view(n)]) ->
+       assert(rollbacks > 0) }
+  :: d_step { owner[view(n)] == n && mayGreet(n, replica[view(n)]) && !forked(n, replica[view(n)]) ->
        greet(n, replica[view(n)]);
-       sentLog[n] = (stronger(peer[n], n) -> disk[peer[n]].log : disk[n].log);
+       sentLog[n] = (wins(n, peer[n]) -> disk[n].log : disk[peer[n]].log);
+       sentAncestry[n] = disk[n].ancestry | disk[peer[n]].ancestry | 1 << sessions;
        sentTerm[n] = 1 + max(16 * view(n), max(disk[n].term, disk[peer[n]].term));
        disk[n].log = disk[n].log & sentLog[n];
        phase[n] = WEIGHED }
@@ -170,7 +198,8 @@ end:
        disk[n].log = sentLog[n]; disk[n].term = sentTerm[n];
        offered[n] = true; phase[n] = OFFERED }
   :: d_step { phase[n] == OFFERED && adopted[n] && !recruits(n) ->
-       disk[n].synced = sentTerm[n]; whole[n] = true; phase[n] = LEADING;
+       disk[n].synced = sentTerm[n]; disk[n].ancestry = sentAncestry[n];
+       whole[n] = true; phase[n] = LEADING;
        assert(view(n) < epoch || has(disk[n].log, acked)) }
 
   /* The replica, or a recruit, adopts the driver's log and then takes its appends. */
@@ -179,6 +208,7 @@ end:
   :: d_step { follows[n] != NOBODY && offered[follows[n]] && has(sentLog[follows[n]], disk[n].log) ->
        disk[n].log = sentLog[follows[n]];
        disk[n].synced = sentTerm[follows[n]];
+       disk[n].ancestry = sentAncestry[follows[n]];
        disk[n].term = max(disk[n].term, disk[n].synced);
        whole[n] = member(n);
        disk[n].recruited = !member(n);
@@ -204,7 +234,7 @@ end:
   /* A survivor copies its log to the spare, fences the pair, and asks the catalog. */
   :: d_step { view(n) < EPOCHS && maySurvive(n) && mayGreet(n, spare(n)) ->
        greet(n, spare(n));
-       sentLog[n] = disk[n].log; sentTerm[n] = disk[n].synced;
+       sentLog[n] = disk[n].log; sentTerm[n] = disk[n].synced; sentAncestry[n] = disk[n].ancestry;
 #ifdef BROKEN_CHANGE_BEFORE_COPY
        adopted[n] = true;
 #else
@@ -232,8 +262,11 @@ end:
        losses++; unmended = 1 + writes; restart(n); copy(backup, disk[n]) }
   :: d_step { losses < LOSSES && !unmended ->
        losses++; unmended = 1 + writes; restart(n);
-       disk[n].log = 0; disk[n].term = 0; disk[n].synced = 0; view(n) = 0;
+       disk[n].log = 0; disk[n].term = 0; disk[n].synced = 0; disk[n].ancestry = 0; view(n) = 0;
        disk[n].fenced = false; disk[n].recruited = false }
+  :: d_step { rollbacks < ROLLBACKS && image.synced == 0 && disk[n].synced > 0 -> copy(disk[n], image) }
+  :: d_step { n == 0 && rollbacks < ROLLBACKS && image.synced > 0 ->
+       rollbacks++; acked = 0; unmended = 0; rollBack(0); rollBack(1); rollBack(2) }
   od
 }
 

@@ -55,6 +55,24 @@ class LogTest {
   }
 
   @Test
+  void eachFactThatIsSetAsideExpiresAtItsOwnTime() {
+    var log = new Log(new World(1).start("a", Host::disk).node(), Scans.STREAMS);
+    log.rename(1);
+    byte[] farAhead = Scans.scan("far ahead", 1_000_000);
+    log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(Scans.scan("old", 5), farAhead))));
+    log.truncate(0);
+    log.append(
+        List.of(
+            new Entry.Close(List.of(new Mark(10, 0), new Mark(10, 0))),
+            new Entry.Expire(1, 10, List.of(10L, 10L), List.of(0L, 0L), false)));
+    log.commit(2);
+
+    var kept = new ArrayList<byte[]>();
+    log.setAside().forEach(facts -> kept.addAll(facts.rows()));
+    assertThat(kept).containsExactly(farAhead);
+  }
+
+  @Test
   void theFilterOfASegmentGoesWithAnyOfItsEntries() {
     Disk disk = new World(1).start("a", Host::disk).node();
     var log = new Log(disk, Scans.STREAMS);

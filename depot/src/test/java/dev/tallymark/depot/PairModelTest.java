@@ -8,13 +8,15 @@ import org.junit.jupiter.api.Test;
 
 /** Checks {@code models/pair.pml}, and that it needs each of its rules. */
 class PairModelTest {
+  private static final String ROLLBACK = "ROLLBACKS=1 EPOCHS=0 LOSSES=1";
 
   @Test
   void nothingAckedIsLost() {
     Stream.of(
             "LOSSES=2",
             "LOSSES=1 CRASHES=1 SESSIONS=2 WRITES=1",
-            "EPOCHS=0 WRITES=3 CRASHES=1 SESSIONS=2")
+            "EPOCHS=0 WRITES=3 CRASHES=1 SESSIONS=2",
+            ROLLBACK)
         .parallel()
         .forEach(
             bounds -> {
@@ -29,6 +31,7 @@ class PairModelTest {
     Stream.of(
             "ACK_ON_ONE_DISK",
             "LONGEST_LOG_WINS",
+            "LATER_TERM_WINS " + ROLLBACK,
             "STALE_SURVIVOR",
             "CHANGE_BEFORE_COPY",
             "NO_FENCE",
@@ -37,7 +40,7 @@ class PairModelTest {
         .parallel()
         .forEach(
             rule ->
-                assertThat(Spin.check("pair.pml", "BROKEN_" + rule).report())
+                assertThat(Spin.check("pair.pml", ("BROKEN_" + rule).split(" ")).report())
                     .as(rule)
                     .contains("assertion violated (", "errors: 1"));
   }

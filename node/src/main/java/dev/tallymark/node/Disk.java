@@ -17,7 +17,10 @@ public interface Disk {
       CORRUPT,
       /** The device failed a call, which says nothing yet about the data. */
       IO_ERROR,
-      /** The disk is sound, but the catalog on it has lost what the running node rests on. */
+      /**
+       * The disk is sound, but the catalog or the log on it has lost what the running node rests
+       * on.
+       */
       FORGOTTEN
     }
 

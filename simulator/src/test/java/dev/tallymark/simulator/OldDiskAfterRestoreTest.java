@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.SiteBackup;
@@ -74,7 +75,11 @@ class OldDiskAfterRestoreTest {
     fleet.settle();
     Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
     fleet.world.after(60_000, connect);
-    assertThatLaterFactsSurvive(node, asRestored(old));
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    restartWith(node, asRestored(old));
+    fleet.world.run(70_000);
+    chooseThePartnerOf(node);
+    assertThatBothAlertsCome();
   }
 
   @Test
@@ -103,31 +108,41 @@ class OldDiskAfterRestoreTest {
     assertThat(fleet.member("d000-a").node().health()).asString().contains("end differently");
     connect.run();
     fleet.settle();
-    fleet.close(30 * HOUR, "d000");
-
-    assertThat(fleet.answers("t0", missing)).contains(List.of("late", "d000", 3 * HOUR));
-    assertThat(parcelsSetAsideAt(node)).containsExactly("unseen");
-    assertThat(fleet.member(node).node().warning()).asString().contains("salvage --set-aside");
+    chooseThePartnerOf(node);
+    assertThatBothAlertsCome();
   }
 
-  /** The terms decide while no twin is heard and no commit has been recorded. */
-  @Test
-  void factsThatLoseToSuchASnapshotAreSetAside() {
-    FakeDisk.Copy old = rollBackPastAnEntry("d000-b");
+  /** The site went on from the middle of the snapshot's own term, so it needs no operator. */
+  @ParameterizedTest
+  @ValueSource(strings = {"d000-a", "d000-b"})
+  void aSnapshotGivesWayToItsDescendantAndKeepsItsFacts(String node) {
+    FakeDisk.Copy old = rollBackPastAnEntry(backUp(), node, 5_000);
     fleet.settle();
-    fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
+    Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
     fleet.scan("late", "d000", 3 * HOUR, "arrive");
-    site("d000").forEach(member -> fleet.member(member).crash());
-    fleet.member("d000-b").restore(old);
-    site("d000").forEach(member -> fleet.member(member).start());
+    restartWith(node, old);
     fleet.world.run(10_000);
-    fleet.member("d000-a").powerCut();
+    assertThat(fleet.member("d000-a").node().health()).asString().contains("end differently");
+    connect.run();
 
-    assertThat(parcelsSetAsideAt("d000-a")).containsExactly("late");
+    assertThatBothAlertsCome();
+    assertThat(fleet.member(node).node().warning()).asString().contains("salvage --set-aside");
+    fleet.member(node).powerCut();
+    assertThat(parcelsSetAsideAt(node)).containsExactly("unseen");
+  }
+
+  /** The site must have stopped, and touched neither log. The operator then follows the runbook. */
+  private void chooseThePartnerOf(String node) {
+    assertThat(fleet.member("d000-a").node().health()).asString().contains("two histories");
+    for (String member : site("d000")) {
+      assertThat(parcelsInTheLogOf(member))
+          .containsExactly("early", member.equals(node) ? "unseen" : "late");
+    }
+    fleet.member(node).wipe();
+    fleet.member(node).start();
   }
 
   @Test
-  @KnownBug("the fact that was acknowledged just before the snapshot came back")
   void suchFactsShouldStayInTheLog() {
     FakeDisk.Copy old = rollBackPastAnEntry("d000-b");
     fleet.settle();
@@ -139,6 +154,7 @@ class OldDiskAfterRestoreTest {
     fleet.world.run(10_000);
     connect.run();
     fleet.settle();
+    chooseThePartnerOf("d000-b");
     fleet.close(30 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", missing))
@@ -186,22 +202,14 @@ class OldDiskAfterRestoreTest {
   @ParameterizedTest
   @CsvSource({"d000-a, false", "d000-b, false", "d000-a, true", "d000-b, true"})
   void norDoesACopyThatHasExpiredPastTheEndOfTheLiveLog(String node, boolean asBackup) {
-    FakeDisk.Copy image = backUpAndRestart();
-    var catalog = fleet.catalog.fleet();
-    FakeDisk.Copy old = goOnAndExpire(node);
-    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).wipe());
-    site("d000").forEach(member -> fleet.member(member).restore(image));
-    fleet.catalog.loseChangesSince(catalog);
-    List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
-    site("d000").forEach(member -> fleet.member(member).start());
-    fleet.settle();
+    FakeDisk.Copy old = rollBackTheFleetPastAnExpiry(backUpAndRestart(), node);
     fleet.scan("late", "d000", 60 * HOUR, "arrive");
     fleet.settle();
 
     fleet.member(node).restore(asBackup ? asRestored(old) : old);
     fleet.member(node).start();
     fleet.world.run(10_000);
-    assertThat(fleet.member("d000-a").node().health()).asString().contains("expired past the end");
+    assertThat(fleet.member("d000-a").node().health()).asString().contains("two histories");
     site("d000").forEach(member -> fleet.member(member).crash());
     fleet.member(node).wipe();
     site("d000").forEach(member -> fleet.member(member).start());
@@ -223,30 +231,74 @@ class OldDiskAfterRestoreTest {
     assertThat(fleet.member("d000-a").node().health()).isEqualTo(new Health.Serving());
   }
 
-  /** It has no mark and the later term, and so looks like the live log. Nothing is set aside. */
+  /** It has no mark and the later term, and no digest is left to compare. */
   @Test
-  @KnownBug("the entries that the live log has given up")
   void aSnapshotThatHasExpiredEveryTimeOfTheLiveLogShouldNotReplaceIt() {
+    FakeDisk.Copy old = rollBackTheFleetPastAnExpiry(backUpAndRestart(), "d000-b");
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    fleet.settle();
+
+    restartWith("d000-b", old);
+    fleet.world.run(10_000);
+
+    assertThat(fleet.member("d000-a").node().log().start())
+        .as("the entries that the live log has given up")
+        .isZero();
+    assertThat(parcelsInTheLogOf("d000-a")).containsExactly("early", "late");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000-a, 0", "d000-b, 0", "d000-a, 40", "d000-b, 40"})
+  void anExpiredSnapshotGivesWayToItsDescendantAndKeepsItsFacts(String node, int laterEntries) {
+    FakeDisk.Copy old = rollBackTheFleetPastAnExpiry(backUp(), node);
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    deliver(laterEntries);
+    restartWith(node, old);
+    fleet.world.run(20_000);
+
+    assertThatBothAlertsCome();
+    assertThat(parcelsSetAsideAt(node)).containsExactly("unexpired");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void aSpareWithSuchASnapshotSaysSoAndCanStillStandIn(int laterEntries) {
+    fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
+    fleet.startDepotNode("d000-c");
+    fleet.settle();
     FakeDisk.Copy image = backUpAndRestart();
+    fleet.member("d000-c").crash();
+    FakeDisk.Copy old = rollBackTheFleetPastAnExpiry(image, "d000-b");
+    fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    deliver(laterEntries);
+    fleet.member("d000-c").restore(old);
+    fleet.member("d000-c").start();
+    fleet.world.run(10_000);
+    assertThat(fleet.member("d000-c").node().health()).asString().contains("another history");
+
+    fleet.member("d000-b").crash();
+    fleet.world.run(20_000);
+    assertThatBothAlertsCome();
+    assertThat(parcelsSetAsideAt("d000-c")).containsExactly("unexpired");
+  }
+
+  private void deliver(int parcels) {
+    for (int parcel = 0; parcel < parcels; parcel++) {
+      fleet.scan("D" + parcel, "d000", 3 * HOUR, "delivered");
+    }
+  }
+
+  /** Returns a disk from the abandoned time. */
+  private FakeDisk.Copy rollBackTheFleetPastAnExpiry(FakeDisk.Copy image, String node) {
     var catalog = fleet.catalog.fleet();
-    FakeDisk.Copy old = goOnAndExpire("d000-b");
+    FakeDisk.Copy old = goOnAndExpire(node);
     List.of("t0", "t1").forEach(tally -> fleet.tally(tally).wipe());
     site("d000").forEach(member -> fleet.member(member).restore(image));
     fleet.catalog.loseChangesSince(catalog);
     List.of("t0", "t1").forEach(tally -> fleet.tally(tally).start());
     site("d000").forEach(member -> fleet.member(member).start());
     fleet.settle();
-    fleet.scan("late", "d000", 3 * HOUR, "arrive");
-    fleet.settle();
-
-    site("d000").forEach(member -> fleet.member(member).crash());
-    fleet.member("d000-b").restore(old);
-    site("d000").forEach(member -> fleet.member(member).start());
-    fleet.world.run(10_000);
-
-    assertThat(fleet.member("d000-a").node().log().start())
-        .as("the entries that the live log has given up")
-        .isZero();
+    return old;
   }
 
   private FakeDisk.Copy goOnAndExpire(String node) {
@@ -259,12 +311,32 @@ class OldDiskAfterRestoreTest {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.world.run(60_000);
     assertThat(fleet.member(node).node().log().start()).isGreaterThan(10);
+    fleet.scan("unexpired", "d000", 51 * HOUR, "delivered");
     return fleet.member(node).disk().copy();
+  }
+
+  private Log logOf(String node) {
+    return new Log(
+        FakeDisk.viewOf(fleet.member(node).disk().copy()), new Streams(ScriptedFleet.SCHEMA));
+  }
+
+  private List<Object> parcelsInTheLogOf(String node) {
+    return parcelsIn(logOf(node));
+  }
+
+  static List<Object> parcelsIn(Log log) {
+    var parcels = new ArrayList<Object>();
+    for (long position = log.start(); position < log.length(); position++) {
+      if (log.read(position) instanceof Entry.Facts facts) {
+        facts.rows().forEach(row -> parcels.add(Values.decode(row).getFirst()));
+      }
+    }
+    return parcels;
   }
 
   private List<Object> parcelsSetAsideAt(String node) {
     var parcels = new ArrayList<Object>();
-    new Log(FakeDisk.viewOf(fleet.member(node).disk().copy()), new Streams(ScriptedFleet.SCHEMA))
+    logOf(node)
         .setAside()
         .forEach(facts -> facts.rows().forEach(row -> parcels.add(Values.decode(row).getFirst())));
     return parcels;
@@ -309,7 +381,10 @@ class OldDiskAfterRestoreTest {
   }
 
   private FakeDisk.Copy rollBackPastAnEntry(String node, long idleMillis) {
-    FakeDisk.Copy image = backUpAndRestart();
+    return rollBackPastAnEntry(backUpAndRestart(), node, idleMillis);
+  }
+
+  private FakeDisk.Copy rollBackPastAnEntry(FakeDisk.Copy image, String node, long idleMillis) {
     Runnable connect = fleet.world.network().cut(site("d000"), List.of("t0", "t1"));
     fleet.scan("unseen", "d000", 2 * HOUR, "delivered");
     if (idleMillis > 0) {
@@ -322,7 +397,7 @@ class OldDiskAfterRestoreTest {
     return old;
   }
 
-  /** No twin sees the later facts, so only the terms tell the two copies apart. */
+  /** No twin sees the later facts, so only the epoch tells the two copies apart. */
   @Test
   void aRestoredLogGoesOnInANewEpoch() {
     FakeDisk.Copy old = restorePastAnEntry("d000-b");
@@ -344,8 +419,13 @@ class OldDiskAfterRestoreTest {
 
   /** A mutant can name only a test with no parameters. */
   @Test
-  void aCommitOutweighsALaterTerm() {
-    norIfNoTwinHasSeenEitherEnd("d000-b", false);
+  void aDescendantWinsOnceEveryTwinHasBeenAsked() {
+    aSnapshotGivesWayToItsDescendantAndKeepsItsFacts("d000-a");
+  }
+
+  @Test
+  void anAbandonedLogIsSetAside() {
+    anExpiredSnapshotGivesWayToItsDescendantAndKeepsItsFacts("d000-b", 0);
   }
 
   @Test
@@ -358,12 +438,16 @@ class OldDiskAfterRestoreTest {
     norDoesOneAfterBothMachinesWereRolledBackAndLostNothing("d000-a", false);
   }
 
-  /** Each restart raises the term, and adds nothing to the log. */
-  private FakeDisk.Copy backUpAndRestart() {
+  private FakeDisk.Copy backUp() {
     fleet.scan("early", "d000", HOUR, "arrive");
     fleet.close(HOUR, "d000");
     fleet.settle();
-    FakeDisk.Copy backup = fleet.member("d000-b").disk().copy();
+    return fleet.member("d000-b").disk().copy();
+  }
+
+  /** Each restart raises the term, and adds nothing to the log. */
+  private FakeDisk.Copy backUpAndRestart() {
+    FakeDisk.Copy backup = backUp();
     for (int restart = 0; restart < 3; restart++) {
       fleet.member("d000-a").crash();
       fleet.member("d000-a").start();
@@ -375,9 +459,17 @@ class OldDiskAfterRestoreTest {
   private void assertThatLaterFactsSurvive(String node, FakeDisk.Copy old) {
     fleet.settle();
     fleet.scan("late", "d000", 3 * HOUR, "arrive");
+    restartWith(node, old);
+    assertThatBothAlertsCome();
+  }
+
+  private void restartWith(String node, FakeDisk.Copy old) {
     site("d000").forEach(member -> fleet.member(member).crash());
     fleet.member(node).restore(old);
     site("d000").forEach(member -> fleet.member(member).start());
+  }
+
+  private void assertThatBothAlertsCome() {
     fleet.settle();
     fleet.close(30 * HOUR, "d000");
 

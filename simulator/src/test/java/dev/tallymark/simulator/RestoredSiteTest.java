@@ -5,6 +5,8 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
@@ -406,9 +408,9 @@ class RestoredSiteTest {
     assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
   }
 
+  /** Nothing tells these machines from those of the last test, so they serve too. */
   @Test
-  @KnownBug("replies of a site that was put back by hand")
-  void disksThatWerePutBackWithNoRestoreAcknowledgeNothingEither() {
+  void whatRolledBackMachinesTookWhileCutOffStaysOnBothDisks() {
     FakeDisk.Copy old = backUp();
     fleet.close(2 * HOUR, "d000");
     fleet.settle();
@@ -416,9 +418,19 @@ class RestoredSiteTest {
     site("d000").forEach(member -> fleet.member(member).restore(old));
     site("d000").forEach(member -> fleet.member(member).start());
 
-    assertThat(repliesToAScannerThatKeepsTrying())
-        .as("replies of a site that was put back by hand")
-        .noneMatch(Depot.Acked.class::isInstance);
+    assertThat(repliesToAScannerThatKeepsTrying()).anyMatch(Depot.Acked.class::isInstance);
+    TALLIES.forEach(tally -> fleet.tally(tally).resume());
+    fleet.world.run(15_000);
+
+    assertThat(health("d000-a")).asString().contains("old copy");
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+    for (String member : site("d000")) {
+      var disk = FakeDisk.viewOf(fleet.member(member).disk().copy());
+      assertThat(SiteBackup.objection(disk::get, member)).isEmpty();
+      assertThat(
+              OldDiskAfterRestoreTest.parcelsIn(new Log(disk, new Streams(ScriptedFleet.SCHEMA))))
+          .containsExactly("kept", "new");
+    }
   }
 
   private FakeDisk.Copy backUp() {

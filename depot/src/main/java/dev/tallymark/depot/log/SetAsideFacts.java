@@ -6,10 +6,11 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,13 +42,20 @@ public final class SetAsideFacts {
   /** Must come before the entry is deleted. An entry with no facts is passed over. */
   void keep(Stored stored) {
     if (Entry.Carried.unwrap(stored.entry()) instanceof Entry.Facts facts) {
-      long newest =
-          facts.rows().stream()
-              .mapToLong(row -> streams.clock(facts.stream(), row))
-              .reduce(Time.NEVER, Math::max);
-      var value = new Out();
-      Entries.write(facts, value);
-      disk.write(new Batch().put(keyAt(newest).fixed(stored.digest()).toBytes(), value.toBytes()));
+      var byClock = new TreeMap<Long, List<byte[]>>();
+      for (byte[] row : facts.rows()) {
+        byClock
+            .computeIfAbsent(streams.clock(facts.stream(), row), _ -> new ArrayList<>())
+            .add(row);
+      }
+      var batch = new Batch();
+      byClock.forEach(
+          (clock, rows) -> {
+            var value = new Out();
+            Entries.write(new Entry.Facts(facts.stream(), rows), value);
+            batch.put(keyAt(clock).fixed(stored.digest()).toBytes(), value.toBytes());
+          });
+      disk.write(batch);
       unreported += facts.rows().size();
     }
   }
@@ -83,6 +91,11 @@ public final class SetAsideFacts {
     }
   }
 
+  static void deleteRestOfLog(Batch batch) {
+    byte[] log = Space.LOG.key().toBytes();
+    batch.deleteRange(log, PREFIX).deleteRange(Space.after(PREFIX), Space.after(log));
+  }
+
   public void forEach(Consumer<Entry.Facts> action) {
     byte[] end = Space.after(PREFIX);
     List<Disk.Item> page = disk.scan(PREFIX, end, PAGE_ITEMS, PAGE_BYTES);
@@ -93,7 +106,7 @@ public final class SetAsideFacts {
     }
   }
 
-  /** Keys are in the order of each entry's latest clock. */
+  /** Keys are in the order of the facts' clocks, so that each fact expires at its own time. */
   private static Out keyAt(long clock) {
     return new Out().raw(PREFIX).fixed(clock ^ Long.MIN_VALUE);
   }

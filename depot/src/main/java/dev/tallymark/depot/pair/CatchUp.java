@@ -6,6 +6,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.seal.Invariant;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Brings this node's log to a point of the peer's, one bounded chunk at a time. */
 final class CatchUp {
@@ -15,6 +16,10 @@ final class CatchUp {
   private final Session session;
   private final Log log;
   private final Point target;
+
+  /** Is told instead, if the log would have to be cut back to a position that it has committed. */
+  private final LongConsumer blocked;
+
   private final Runnable done;
 
   /** Where the two logs are thought to agree. The peer's digest will tell. */
@@ -24,7 +29,8 @@ final class CatchUp {
   private long step;
   private boolean finished;
 
-  CatchUp(Session session, Point target, Runnable done) {
+  CatchUp(Session session, Point target, LongConsumer blocked, Runnable done) {
+    this.blocked = blocked;
     this.session = session;
     this.target = target;
     this.done = done;
@@ -45,7 +51,9 @@ final class CatchUp {
   void proceed() {
     step++;
     finished = log.passesThrough(target);
-    if (finished) {
+    if (target.position() < log.start()) {
+      blockAt(target.position());
+    } else if (finished) {
       done.run();
     } else {
       ask(step, Session.RESEND_MILLIS);
@@ -57,11 +65,20 @@ final class CatchUp {
       return;
     }
     if (!log.passesThrough(chunk.from())) {
-      Invariant.check(position > log.start(), "copies of one log start alike");
+      Invariant.check(position > 0, "copies of one log start alike");
+      if (position == log.start()) {
+        blockAt(position - 1);
+        return;
+      }
       position = Math.max(log.start(), position - stride);
       stride *= STRIDE_GROWTH;
       proceed();
     } else if (!chunk.entries().isEmpty()) {
+      long agreed = log.agreesUntil(position, chunk.entries());
+      if (agreed < Math.min(position + chunk.entries().size(), log.committed())) {
+        blockAt(agreed);
+        return;
+      }
       log.merge(position, chunk.entries());
       position = Math.min(position + chunk.entries().size(), target.position());
       session.afterSync(() -> {}); // so that a power cut does not undo a long copy
@@ -75,11 +92,17 @@ final class CatchUp {
     }
     if (!log.passesThrough(base.point())) {
       // Until the copy is finished it must not pass for one that was ever whole.
-      session.self.save(session.self.standing().syncedIn(0));
+      session.self.save(session.self.standing().unsynced());
       log.restart(base);
     }
     position = base.point().position();
     proceed();
+  }
+
+  private void blockAt(long partsAt) {
+    step++;
+    finished = true;
+    blocked.accept(partsAt);
   }
 
   private void ask(long askingStep, long patience) {

@@ -6,12 +6,9 @@ import dev.tallymark.seal.Out;
 import java.util.Comparator;
 import java.util.OptionalLong;
 
-/**
- * What a copy of the log has to say for itself. If either of two copies has all that was committed,
- * the stronger one does: a commit needs both members synced in its term, and copies of one term
- * differ only in length.
- */
-record Claim(long log, boolean registered, long synced, Point end) {
+/** What a copy of the log has to say for itself. {@link CopyChoice} compares two. */
+record Claim(long log, boolean registered, long synced, Ancestry ancestry, Point end) {
+  /** Which of two copies of one history is the later. It cannot tell two histories apart. */
   static final Comparator<Claim> STRENGTH =
       Comparator.comparing(Claim::registered)
           .thenComparingLong(Claim::synced)
@@ -19,15 +16,27 @@ record Claim(long log, boolean registered, long synced, Point end) {
 
   /** The catalog may have registered the log without its holder's knowing. */
   Claim given(OptionalLong registeredLog) {
-    return new Claim(log, registered || registeredLog.equals(OptionalLong.of(log)), synced, end);
+    return new Claim(
+        log, registered || registeredLog.equals(OptionalLong.of(log)), synced, ancestry, end);
+  }
+
+  /** Whether it has all of the depot's log as that once was. */
+  boolean isWhole() {
+    return registered && synced > 0;
+  }
+
+  /** The epoch of its last term. */
+  long epoch() {
+    return Pair.epochOf(synced);
   }
 
   void write(Out out) {
     out.fixed(log).flag(registered).natural(synced);
+    ancestry.write(out);
     end.write(out);
   }
 
   static Claim read(In in) {
-    return new Claim(in.fixed(), in.flag(), in.natural(), Point.read(in));
+    return new Claim(in.fixed(), in.flag(), in.natural(), Ancestry.read(in), Point.read(in));
   }
 }

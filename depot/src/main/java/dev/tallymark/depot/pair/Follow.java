@@ -38,11 +38,9 @@ final class Follow extends Session {
             self.oldCopies.lacking(),
             self.isRestored(),
             self.hasJustStarted(),
-            hello.end().filter(self::goesFurtherThan).isPresent(),
-            hello.end().filter(self::lacks).isPresent()
-                && hello.lastCommit().filter(self::lacks).isPresent(),
-            self.inStepAt(),
-            Extent.of(self.log, hello.end().filter(self::lacks).isPresent()),
+            self.holds(hello.end()),
+            self.lacksCommit(hello.end(), hello.lastCommit()),
+            self.log.start(),
             self.log.lastCommit());
   }
 
@@ -90,10 +88,11 @@ final class Follow extends Session {
         new CatchUp(
             this,
             claim.end(),
+            self::abandonLog,
             onceLedgerIsCopied(
                 () -> {
                   self.log.truncate(claim.end().position());
-                  Standing synced = self.standing().syncedIn(claim.synced());
+                  Standing synced = self.standing().syncedIn(claim.synced(), claim.ancestry());
                   self.save(self.isMember() ? synced : synced.fence());
                   self.markRestored(false);
                   afterSync(this::finishAdopting);

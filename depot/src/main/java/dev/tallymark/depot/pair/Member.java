@@ -36,6 +36,9 @@ public final class Member {
 
   public static final String NOT_ADMITTED = "waiting to be admitted to the roster";
 
+  private static final String SPARE_OF_ANOTHER_HISTORY =
+      "a spare whose log is of another history than the owner's; back it up, and then empty its disk";
+
   private static final long FAST_TICK_MILLIS = 200;
   private static final long SLOW_TICK_MILLIS = 1000;
   private static final long IN_STEP_MILLIS = 3500;
@@ -52,6 +55,9 @@ public final class Member {
   private final Steps steps = new Steps();
   private @Nullable Session session;
   private @Nullable String lost;
+
+  /** As a spare, it has found that its log cannot follow the serving owner's. */
+  private boolean ofAnotherHistory;
 
   private long sinceBeatMillis = SLOW_TICK_MILLIS;
 
@@ -157,9 +163,10 @@ public final class Member {
               ? "its members' logs end differently, and it waits for the catalog and the tally nodes %s to tell which is the live one"
               : "its log was restored, and it waits for the catalog and the tally nodes %s to confirm that nothing is missing";
       return Optional.of(wait.formatted(restoreCheck().get().awaited()));
-    } else if (Reconcile.OUT_OF_REACH.equals(lost)) {
+    } else if (Reconcile.FORKED.equals(lost)) {
       return Optional.of(
-          lost + "; take away the disk that was put back, and then restart every node of the site");
+          lost
+              + "; stop the member whose disk was put back, back it up, and start it on an empty disk");
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");
@@ -280,10 +287,19 @@ public final class Member {
     if (orientation.done() && !self.isMember() && !busy) {
       self.belongTo(beat.log(), true);
       self.markRestored(false);
-      var warm = new Warm(self, owner, beat.committed(), () -> enter(null));
+      var warm = new Warm(self, owner, beat, this::warmed);
       enter(warm);
       warm.start();
     }
+  }
+
+  private void warmed(Warm.Outcome outcome) {
+    boolean known = ofAnotherHistory;
+    ofAnotherHistory = outcome == Warm.Outcome.OF_ANOTHER_HISTORY;
+    if (ofAnotherHistory && !known) {
+      self.warn("is " + SPARE_OF_ANOTHER_HISTORY);
+    }
+    enter(null);
   }
 
   private void learn(Pair pair) {
@@ -367,6 +383,9 @@ public final class Member {
     if (everyone) {
       self.log.tick();
     }
+    if (inStep()) {
+      peers.forgetCommits();
+    }
     if (session instanceof Lead lead) {
       lead.heartbeat();
       lostChanges.mendCatalog();
@@ -395,7 +414,7 @@ public final class Member {
   private void beat(Peers.Peer to) {
     Log log = self.log;
     boolean serving = session instanceof Lead && !outOfStep.lasted(SLOW_TICK_MILLIS);
-    Point committed = log.point(log.committed());
+    Point committed = ofAnotherHistory ? new Point(0, log.name()) : log.point(log.committed());
     if (!isRetired()) {
       self.send(
           to.name,
@@ -406,8 +425,9 @@ public final class Member {
               self.standing().fenced(),
               serving,
               log.name(),
-              log.length(),
+              ofAnotherHistory ? 0 : log.length(),
               committed,
+              self.standing().ancestry().lastTermId(),
               hasNoEntries(to) && self.hasHadALog()));
     }
   }
@@ -456,6 +476,9 @@ public final class Member {
   }
 
   private Optional<String> spareTrouble() {
+    if (ofAnotherHistory) {
+      return Optional.of(SPARE_OF_ANOTHER_HISTORY);
+    }
     Peers.Peer owner = peers.get(owner());
     if (!owner.serving || owner.silence.lasted(IN_STEP_MILLIS)) {
       return Optional.of("a spare, waiting for the owner " + owner.name);
@@ -487,6 +510,7 @@ public final class Member {
 
     void adopted() {
       lost = null;
+      ofAnotherHistory = false;
       self.reconciled();
       mending.reconciled();
       failover.reconciled();

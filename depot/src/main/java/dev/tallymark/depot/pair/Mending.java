@@ -139,7 +139,7 @@ final class Mending {
     // An empty log would pass for that of a quiet depot.
     return reached().position() > 0
         && peers.all().stream().allMatch(peer -> exhausted.contains(peer.name))
-        && finish(new Claim(logName(), true, SiteBackup.WEAKEST_TERM, reached()));
+        && finish(new Claim(logName(), true, SiteBackup.WEAKEST_TERM, Ancestry.NONE, reached()));
   }
 
   /** Takes the next entries before a position, from its own stores or else from the offer. */
@@ -178,7 +178,7 @@ final class Mending {
     }
     beforeChange.run();
     self.markRestored(true);
-    self.save(self.standing().syncedIn(goal.synced()));
+    self.save(self.standing().syncedIn(goal.synced(), goal.ancestry()));
     self.warn("has put its log together again, with " + self.log.length() + " entries");
     return true;
   }
@@ -201,7 +201,10 @@ final class Mending {
             standing ->
                 remnants()
                     .endIn(store)
-                    .map(end -> new Claim(logName(), true, standing.synced(), end)));
+                    .map(
+                        end ->
+                            new Claim(
+                                logName(), true, standing.synced(), standing.ancestry(), end)));
   }
 
   private void want(String node, boolean entries) {
@@ -220,7 +223,7 @@ final class Mending {
   }
 
   private boolean hasWholeLog() {
-    return self.standing().synced() > 0 && self.claim().given(self.site().log()).registered();
+    return self.claim().given(self.site().log()).isWhole();
   }
 
   private long logName() {

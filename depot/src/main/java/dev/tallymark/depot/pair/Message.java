@@ -17,6 +17,7 @@ sealed interface Message {
    *
    * @param echo the receiver's incarnation, which shows that this was sent since it started
    * @param serving the sender owns a pair that is in step
+   * @param termId the last of its {@link Ancestry}
    * @param hadLog the sender's disk shows that the depot is not a new one. Only a node with no
    *     entries is told so.
    */
@@ -29,20 +30,21 @@ sealed interface Message {
       long log,
       long length,
       Point committed,
+      long termId,
       boolean hadLog)
       implements Message {}
 
   /**
    * Opens a session: from an owner to its replica, or from a survivor to a spare.
    *
-   * @param end of the sender's log. An earlier build does not say.
+   * @param end of the sender's log
    * @param lastCommit the furthest point of that log that the sender knows to be committed
    */
   record Hello(
       Invitation invitation,
       Pair pair,
       Optional<LogPoint> required,
-      Optional<Point> end,
+      Point end,
       Optional<Point> lastCommit)
       implements Message {}
 
@@ -55,9 +57,9 @@ sealed interface Message {
    * @param lacking a committed point that the sender's log does not pass through
    * @param restored its log may be an old copy, which the tally nodes have yet to confirm
    * @param justStarted its process has not been in step with a partner yet
-   * @param goesFurther its log passes through the end that the hello named, and is longer
+   * @param holdsEnd its digests show that its log passes through the end that the hello named
    * @param lacksLastCommit its log does not pass through the commit that the hello named
-   * @param inStepAt the time of day at which its log was last made equal to a partner's
+   * @param start the entries of its log before this one have expired
    * @param lastCommit the furthest point of its log that it knows to be committed
    */
   record State(
@@ -68,10 +70,9 @@ sealed interface Message {
       Optional<LogPoint> lacking,
       boolean restored,
       boolean justStarted,
-      boolean goesFurther,
+      boolean holdsEnd,
       boolean lacksLastCommit,
-      long inStepAt,
-      Extent extent,
+      long start,
       Optional<Point> lastCommit)
       implements Message {}
 

@@ -29,6 +29,10 @@ record Pair(long epoch, String owner, String replica, long sparesSince) {
     return epoch << Integer.SIZE;
   }
 
+  static long epochOf(long term) {
+    return term >>> Integer.SIZE;
+  }
+
   /** A new epoch for the same members, which makes void any other change that was asked for. */
   Change.ChangePair renewed(String depot) {
     return new Change.ChangePair(depot, epoch, owner, replica);

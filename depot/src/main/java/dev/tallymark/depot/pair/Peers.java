@@ -6,8 +6,10 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Site;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,11 @@ final class Peers {
   }
 
   private final Map<String, Peer> peers = new TreeMap<>();
-  private long committed;
+
+  /** The most that a peer has known to be committed, by the id of its copy's last term. */
+  private final Map<Long, Long> commits = new TreeMap<>();
+
+  private final Set<Long> abandonedTerms = new HashSet<>();
 
   private final Host host;
 
@@ -92,7 +98,18 @@ final class Peers {
 
   /** The most that any of them has known to be committed. */
   long committed() {
-    return committed;
+    return commits.values().stream().reduce(0L, Math::max);
+  }
+
+  /** A member that is in step has all that counts, whatever a disk of another history once said. */
+  void forgetCommits() {
+    commits.clear();
+  }
+
+  /** What copies of that term have committed is no part of the site's history. */
+  void disregard(long termId) {
+    abandonedTerms.add(termId);
+    commits.remove(termId);
   }
 
   void heard(Peer peer, Message.Beat beat, long ownIncarnation) {
@@ -104,7 +121,9 @@ final class Peers {
     peer.log = beat.log();
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();
-    committed = Math.max(committed, beat.committed().position());
+    if (!abandonedTerms.contains(beat.termId())) {
+      commits.merge(beat.termId(), beat.committed().position(), Math::max);
+    }
   }
 
   void passed(long millis) {

@@ -7,21 +7,20 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.seal.Invariant;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The opening of a session, which ends with two equal and durable logs.
  *
- * <p>An owner learns its replica's claim, takes the stronger log for its own, and has the replica
- * adopt that under a new term. A survivor that recruits a spare has it adopt log and claim as they
- * are.
+ * <p>An owner learns its replica's claim, takes the log that {@link CopyChoice} names for its own,
+ * and has the replica adopt that under a new term. A survivor that recruits a spare has it adopt
+ * log and claim as they are.
  */
 final class Reconcile extends Session {
   static final String NO_LOG = "neither member has the depot's log";
 
-  static final String OUT_OF_REACH =
-      "one member's log has expired past the end of the other's, which the tally nodes bear out and which may be the live one";
+  static final String FORKED =
+      "its members' logs are of two histories, and nothing shows which is the live one";
 
   /** A new site must be able to start while a spare is down. */
   private static final long SPARE_PATIENCE_MILLIS = 2_000;
@@ -29,7 +28,7 @@ final class Reconcile extends Session {
   interface Listener {
     void reconciled(Reconcile session);
 
-    /** Neither disk has all that was committed. */
+    /** Neither disk is known to have all that was committed. */
     void lost(String reason);
 
     /** The catalog or the twins have told of the log, so the two claims are to be weighed again. */
@@ -49,6 +48,7 @@ final class Reconcile extends Session {
   private final long began;
   private Phase phase = Phase.GREETING;
   private long term;
+  private Ancestry ancestry = Ancestry.NONE;
   private @Nullable CatchUp catchUp;
   private @Nullable RestoreCheck restoreCheck;
   private boolean choosesACopy;
@@ -82,7 +82,7 @@ final class Reconcile extends Session {
             invitation,
             self.pair(),
             self.oldCopies.required(),
-            Optional.of(self.log.end()),
+            self.log.end(),
             self.log.lastCommit()));
   }
 
@@ -97,6 +97,7 @@ final class Reconcile extends Session {
     phase = Phase.PREPARING;
     if (recruits()) {
       term = self.standing().synced();
+      ancestry = self.standing().ancestry();
       offer();
     } else {
       weigh(state);
@@ -118,21 +119,35 @@ final class Reconcile extends Session {
     OptionalLong registered = self.site().log();
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
-    if (mayHaveExpiredOnAnotherHistory(mine, theirs, state)) {
-      if (self.hasAskedTwinsAbout(theirs.end())) {
-        listener.lost(OUT_OF_REACH);
-      } else {
-        askTwins(theirs.end(), true);
-      }
-      return;
+    var choice =
+        new CopyChoice(
+            new CopyChoice.Copy(
+                mine,
+                self.log.start(),
+                self.holds(theirs.end()),
+                self.lacksCommit(theirs.end(), state.lastCommit()),
+                self.oldCopies.lacking().isPresent(),
+                self.isRestored()),
+            new CopyChoice.Copy(
+                theirs,
+                state.start(),
+                state.holdsEnd(),
+                state.lacksLastCommit(),
+                state.lacking().isPresent(),
+                state.restored()));
+    switch (choice.verdict(self.hasAskedTwinsAbout(theirs.end()), self.site().epoch())) {
+      case MINE -> goOnFrom(choice, false, state);
+      case THEIRS -> goOnFrom(choice, true, state);
+      case ASK_TWINS_BRIEFLY -> askTwins(theirs.end(), false);
+      case ASK_EVERY_TWIN -> askTwins(theirs.end(), true);
+      case FORKED -> listener.lost(FORKED);
     }
-    boolean parted = haveParted(mine, theirs, state);
-    if (parted && needsWordOfTwins(state)) {
-      askTwins(theirs.end(), wouldLoseACommit(mine, theirs, state));
-      return;
-    }
-    boolean theirsIsStronger = Claim.STRENGTH.compare(theirs, mine) > 0;
-    boolean theirsIsBest = prefersTheirs(mine, theirs, state);
+  }
+
+  private void goOnFrom(CopyChoice choice, boolean theirsIsBest, Message.State state) {
+    OptionalLong registered = self.site().log();
+    Claim mine = choice.mine().claim();
+    Claim theirs = choice.theirs().claim();
     Claim best = theirsIsBest ? theirs : mine;
     if (registered.isPresent() && best.log() != registered.getAsLong()) {
       listener.lost(NO_LOG);
@@ -149,6 +164,9 @@ final class Reconcile extends Session {
       listener.lost(OldCopyGuard.REASON);
       return;
     }
+    if (choice.mayHaveParted() && best.end().position() < state.start()) {
+      peers.disregard(theirs.ancestry().lastTermId());
+    }
     if ((best.registered() && best.synced() == 0) || best.end().position() < peers.committed()) {
       listener.lost("neither member has all of the depot's log");
       return;
@@ -156,9 +174,9 @@ final class Reconcile extends Session {
     // A member that was not restored vouches for a copy that is no stronger than its own, unless
     // its own is given up for that one.
     boolean vouchedFor =
-        ((!self.isRestored() && !theirsIsStronger)
+        ((!self.isRestored() && Claim.STRENGTH.compare(theirs, mine) <= 0)
                 || (!state.restored() && Claim.STRENGTH.compare(theirs, mine) >= 0))
-            && !(parted && (theirsIsBest ? state.restored() : self.isRestored()));
+            && !(choice.mayHaveParted() && (theirsIsBest ? state.restored() : self.isRestored()));
     if (!vouchedFor && theirsIsBest) {
       self.markRestored(true);
     }
@@ -166,6 +184,8 @@ final class Reconcile extends Session {
     self.belongTo(creating ? self.createLog() : best.log(), best.registered());
     Point target = creating ? self.log.end() : best.end();
     term = 1 + Math.max(self.pair().termZero(), Math.max(self.standing().term(), state.term()));
+    // The session's random name is the id of its term.
+    ancestry = best.ancestry().followedBy(name, (theirsIsBest ? mine : theirs).ancestry());
     self.save(self.standing().entering(term));
     // Machines that were both rolled back whole bear no mark, but both have then just started.
     boolean bothNew = self.hasJustStarted() && state.justStarted();
@@ -174,6 +194,7 @@ final class Reconcile extends Session {
         new CatchUp(
             this,
             target,
+            self::abandonLog,
             onceLedgerIsCopied(
                 () -> {
                   self.log.truncate(target.position());
@@ -182,86 +203,6 @@ final class Reconcile extends Session {
                   afterSync(vouchedFor && !maybeOld ? this::offer : () -> checkLog(!vouchedFor));
                 }));
     catchUp.proceed();
-  }
-
-  /**
-   * Terms go back if a site goes on from earlier copies, so the stronger claim may be the older.
-   */
-  private boolean prefersTheirs(Claim mine, Claim theirs, Message.State state) {
-    int order = Claim.STRENGTH.compare(theirs, mine);
-    if (!areWholeCopies(mine, theirs) || mine.end().equals(theirs.end())) {
-      return order > 0;
-    }
-    // A copy that has all of the other is never the worse. At worst, calls whose outcome was
-    // unknown take effect.
-    if (state.goesFurther() || self.goesFurtherThan(theirs.end())) {
-      return state.goesFurther();
-    }
-    if (self.oldCopies.lacking().isPresent() != state.lacking().isPresent()) {
-      return state.lacking().isEmpty();
-    }
-    if (self.isRestored() == state.restored() && wouldLoseACommit(mine, theirs, state)) {
-      return state.inStepAt() > self.inStepAt(); // the copy that served later is the live one
-    }
-    // A restored copy does not replace one that may be live by its term alone. The owner holds its
-    // own against the twins first, and the next hello has the replica do so too.
-    boolean isContested =
-        self.isRestored() ? order < 0 && !state.restored() : order > 0 && state.restored();
-    if (!isContested) {
-      return order > 0;
-    }
-    // The twins can refute a copy, but cannot show that it is whole. If neither is refuted, the one
-    // with no mark is taken.
-    return self.oldCopies.lacking().isPresent()
-        || mine.end().position() < peers.committed()
-        || (self.isRestored() && self.isBorneOut() && state.lacking().isEmpty());
-  }
-
-  /**
-   * A copy that has expired past the other's end seems to have all of it, since no digest is left
-   * to compare. If anything speaks against that, the shorter gives way only once it is refuted.
-   */
-  private boolean mayHaveExpiredOnAnotherHistory(Claim mine, Claim theirs, Message.State state) {
-    if (!areWholeCopies(mine, theirs)) {
-      return false;
-    }
-    if (theirs.end().position() < self.log.start()) {
-      return state.lacking().isEmpty()
-          && (state.extent().newestCommitted() > self.log.base().newest()
-              || theirs.synced() > mine.synced()
-              || (self.isRestored() && !state.restored()));
-    }
-    return mine.end().position() < state.extent().start()
-        && self.oldCopies.lacking().isEmpty()
-        && (self.log.newestCommitted() > state.extent().newestExpired()
-            || mine.synced() > theirs.synced()
-            || (state.restored() && !self.isRestored()));
-  }
-
-  /** Whether each of two whole copies has entries that the other lacks. */
-  private boolean haveParted(Claim mine, Claim theirs, Message.State state) {
-    return areWholeCopies(mine, theirs)
-        && !mine.end().equals(theirs.end())
-        && !state.goesFurther()
-        && !self.goesFurtherThan(theirs.end());
-  }
-
-  /** Machines that were rolled back whole bear no mark, so two alike are held against the twins. */
-  private boolean needsWordOfTwins(Message.State state) {
-    return self.isRestored() == state.restored()
-        && self.oldCopies.lacking().isEmpty()
-        && state.lacking().isEmpty()
-        && !self.hasAskedTwinsAbout(state.claim().end());
-  }
-
-  /**
-   * Whether the stronger copy lacks something that the weaker knows to be committed. That proves
-   * that the site has gone on from an earlier copy, so that the terms say nothing.
-   */
-  private boolean wouldLoseACommit(Claim mine, Claim theirs, Message.State state) {
-    return Claim.STRENGTH.compare(theirs, mine) > 0
-        ? state.lacksLastCommit()
-        : state.lastCommit().filter(self::lacks).isPresent();
   }
 
   /** The next hello has the replica hold its copy against what they have seen. */
@@ -279,11 +220,6 @@ final class Reconcile extends Session {
               after(0, listener::weighAgain);
             });
     restoreCheck.ask();
-  }
-
-  private static boolean areWholeCopies(Claim one, Claim other) {
-    return one.log() == other.log()
-        && Stream.of(one, other).allMatch(claim -> claim.registered() && claim.synced() > 0);
   }
 
   /** Before a log is begun, each node of the site may say that there has been one. */
@@ -317,8 +253,8 @@ final class Reconcile extends Session {
 
   /**
    * A restored log has forgotten the terms since its backup. An old disk may still have one of
-   * them, and would then outweigh all that is committed from now on. The terms of a new epoch are
-   * above those. It ends this session, and the next one offers the log.
+   * them, which is then no ancestor of what is committed from now on. A new epoch refutes it. It
+   * ends this session, and the next one offers the log.
    */
   private void offerInANewEpoch() {
     self.restoreConfirmed();
@@ -336,7 +272,8 @@ final class Reconcile extends Session {
   private void offer() {
     restoreCheck = null;
     phase = Phase.OFFERING;
-    var claim = new Claim(self.log.name(), self.standing().registered(), term, self.log.end());
+    var claim =
+        new Claim(self.log.name(), self.standing().registered(), term, ancestry, self.log.end());
     repeat(Phase.OFFERING, new Message.Adopt(name, claim));
   }
 
@@ -348,7 +285,7 @@ final class Reconcile extends Session {
       return;
     }
     self.time.heard(ack.wallMillis());
-    self.save(self.standing().syncedIn(term));
+    self.save(self.standing().syncedIn(term, ancestry));
     self.markRestored(false);
     afterSync(self.standing().registered() ? () -> listener.reconciled(this) : this::register);
   }

@@ -6,14 +6,15 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.seal.In;
-import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Invariant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,6 @@ final class Self {
 
   /** Present while its log is one that was restored, and that no pair has gone on from. */
   static final byte[] RESTORED = Space.PAIR.key().octet(1).toBytes();
-
-  private static final byte[] IN_STEP_AT = Space.PAIR.key().octet(3).toBytes();
 
   /** The ledger is asked for every second. If it still does not come, facts matter more. */
   private static final long LEDGER_PATIENCE_MILLIS = 2_500;
@@ -97,16 +96,21 @@ final class Self {
   }
 
   Claim claim() {
-    return new Claim(log.name(), standing.registered(), standing.synced(), log.end());
+    return new Claim(
+        log.name(), standing.registered(), standing.synced(), standing.ancestry(), log.end());
   }
 
-  /** Whether its log has all of a copy that ends at this point, and more. */
-  boolean goesFurtherThan(Point end) {
-    return log.length() > end.position() && log.passesThrough(end);
+  /** Whether a digest shows that its log has all of a copy that ends at this point. */
+  boolean holds(Point end) {
+    return end.position() >= log.start() && log.passesThrough(end);
   }
 
-  boolean lacks(Point point) {
-    return !log.passesThrough(point);
+  /**
+   * Whether its log lacks what another copy knows to be committed. It reads no earlier entry if it
+   * has that copy's end.
+   */
+  boolean lacksCommit(Point end, Optional<Point> lastCommit) {
+    return !log.passesThrough(end) && !lastCommit.map(log::passesThrough).orElse(true);
   }
 
   boolean hasAskedTwinsAbout(Point partnersEnd) {
@@ -117,10 +121,18 @@ final class Self {
     askedAbout = List.of(log.end(), partnersEnd);
   }
 
-  /** The time of day at which its log was last made equal to a partner's, or 0. */
-  long inStepAt() {
-    byte[] saved = host.disk().get(IN_STEP_AT);
-    return saved == null ? 0 : new In(saved).signed();
+  /**
+   * Gives up a log that parts from the chosen one before its own start, and so cannot be cut back.
+   * The node starts again with no entries, since all its parts count on the start never falling.
+   */
+  void abandonLog(long partsAt) {
+    Invariant.check(partsAt < log.start(), "what is committed stays");
+    log.abandon(
+        new Batch()
+            .put(Standing.KEY, standing.registered(false).unsynced().encode())
+            .delete(RESTORED));
+    throw new Disk.Failure(
+        Disk.Failure.Kind.FORGOTTEN, "its log was of a history that the site has abandoned");
   }
 
   /** The catalog is fresh, so the terms that a restored log has forgotten are of no later epoch. */
@@ -185,8 +197,6 @@ final class Self {
     justStarted &= !standing.registered();
     lastForgottenEpoch = Long.MAX_VALUE;
     askedAbout = List.of();
-    byte[] now = new Out().signed(host.clock().wallMillis()).toBytes();
-    host.disk().write(new Batch().put(IN_STEP_AT, now));
   }
 
   /** Whether it has no entry, and does not know that its depot may write one. */
@@ -223,7 +233,7 @@ final class Self {
   /** Makes this node's log a copy of the named one, though perhaps an empty copy. */
   void belongTo(long logName, boolean registered) {
     if (log.name() != logName) {
-      save(standing.registered(false).syncedIn(0));
+      save(standing.registered(false).unsynced());
       log.rename(logName);
     }
     save(standing.registered(registered || standing.registered()));

@@ -31,15 +31,19 @@ public final class SiteBackup {
     var batch = new Batch().put(Self.RESTORED, new byte[0]);
     standingIn(store)
         .filter(standing -> standing.synced() == 0 && standing.registered())
-        .ifPresent(spare -> batch.put(Standing.KEY, spare.syncedIn(WEAKEST_TERM).encode()));
+        .ifPresent(
+            spare ->
+                batch.put(Standing.KEY, spare.syncedIn(WEAKEST_TERM, spare.ancestry()).encode()));
     return batch;
   }
 
-  /** What to write into a store that was put back by hand, if a pair could go on from it. */
-  public static Optional<Batch> puttingBack(
-      Function<byte[], byte @Nullable []> store, String node) {
+  /**
+   * What to write into a store that was put back by hand, if a pair could go on from it. The pair
+   * that it names does not matter, since its node may have become a member since.
+   */
+  public static Optional<Batch> puttingBack(Function<byte[], byte @Nullable []> store) {
     return standingIn(store)
-        .filter(standing -> standing.synced() > 0 && standing.pair().has(node))
+        .filter(standing -> standing.synced() > 0)
         .map(_ -> new Batch().put(Self.RESTORED, new byte[0]));
   }
 

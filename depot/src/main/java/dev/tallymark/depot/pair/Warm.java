@@ -1,22 +1,34 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.log.Point;
+import java.util.function.Consumer;
 
 /**
  * A spare's copying of what is committed, so that there is little left to copy when it is needed.
  */
 final class Warm extends Session {
+  enum Outcome {
+    WARM,
+    /** It has committed entries that the owner lacks. They may be the true ones, so they stay. */
+    OF_ANOTHER_HISTORY
+  }
+
   private final CatchUp catchUp;
 
-  Warm(Self self, String owner, Point committed, Runnable done) {
+  Warm(Self self, String owner, Message.Beat beat, Consumer<Outcome> done) {
     super(self, owner, Message.NO_SESSION);
+    Point committed = beat.committed();
     catchUp =
         new CatchUp(
             this,
             committed,
+            _ -> done.accept(Outcome.OF_ANOTHER_HISTORY),
             () -> {
               self.log.commit(committed.position());
-              done.run();
+              if (self.log.length() == committed.position()) {
+                self.save(self.standing().warmedIn(beat.termId()));
+              }
+              done.accept(Outcome.WARM);
             });
   }
 

@@ -21,21 +21,20 @@ final class Wire {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
         out.flag(m.fenced()).flag(m.serving());
         m.committed().write(out.fixed(m.log()).natural(m.length()));
-        out.flag(m.hadLog());
+        out.fixed(m.termId()).flag(m.hadLog());
       }
       case Message.Hello m -> {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
         point(m.required(), out);
-        m.end().ifPresent(end -> end.write(out));
+        m.end().write(out);
         m.lastCommit().ifPresent(commit -> commit.write(out));
       }
       case Message.State m -> {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
         point(m.lacking(), out);
-        out.flag(m.restored()).flag(m.justStarted()).flag(m.goesFurther());
-        out.flag(m.lacksLastCommit()).signed(m.inStepAt());
-        m.extent().write(out);
+        out.flag(m.restored()).flag(m.justStarted()).flag(m.holdsEnd());
+        out.flag(m.lacksLastCommit()).natural(m.start());
         m.lastCommit().ifPresent(commit -> commit.write(out));
       }
       case Message.Want m -> m.from().write(out.octet(13).fixed(m.log()).flag(m.entries()));
@@ -90,10 +89,11 @@ final class Wire {
               in.fixed(),
               in.natural(),
               Point.read(in),
-              in.hasMore() && in.flag());
+              in.fixed(),
+              in.flag());
       case 1 ->
           new Message.Hello(
-              invitation(in), Pair.read(in), point(in), pointIfAny(in), pointIfAny(in));
+              invitation(in), Pair.read(in), point(in), Point.read(in), pointIfAny(in));
       case 2 ->
           new Message.State(
               invitation(in),
@@ -101,12 +101,11 @@ final class Wire {
               in.natural(),
               Claim.read(in),
               point(in),
-              in.hasMore() && in.flag(),
-              in.hasMore() && in.flag(),
-              in.hasMore() && in.flag(),
-              in.hasMore() && in.flag(),
-              in.hasMore() ? in.signed() : 0,
-              in.hasMore() ? Extent.read(in) : Extent.UNKNOWN,
+              in.flag(),
+              in.flag(),
+              in.flag(),
+              in.flag(),
+              in.natural(),
               pointIfAny(in));
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());

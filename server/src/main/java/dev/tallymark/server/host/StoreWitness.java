@@ -47,7 +47,7 @@ public record StoreWitness(String node, Path directory, String fleet) {
     boolean putBack =
         mayBePutBack(origin, store, opened.lastWrite())
             || remembered.filter(said -> contradicts(said, origin, opened.lastWrite())).isPresent();
-    if (putBack && SiteBackup.puttingBack(opened::get, node).orElse(null) instanceof Batch mark) {
+    if (putBack && SiteBackup.puttingBack(opened::get).orElse(null) instanceof Batch mark) {
       LOG.warn("{} is a copy, or is older than it was, so it counts as restored", store);
       opened.write(mark);
     }

@@ -235,8 +235,25 @@ class StoreWitnessTest {
     }
   }
 
+  /** The node may be a member by now, and the pair would then go on from this disk. */
+  @Test
+  void aDiskFromWhenItsNodeWasASpareIsMarkedToo() throws IOException {
+    becomeWholeInAPairWith("c");
+    Path old = data.resolveSibling("old");
+    copy(data, old);
+    assertThat(runAndSayIfRestored()).isFalse();
+    delete(data);
+    copy(old, data);
+
+    assertThat(runAndSayIfRestored()).isTrue();
+  }
+
   private void becomeWhole() {
-    Out standing = new Out().natural(0).text("a").text("b");
+    becomeWholeInAPairWith("a");
+  }
+
+  private void becomeWholeInAPairWith(String owner) {
+    Out standing = new Out().natural(0).text(owner).text("b");
     standing.flag(false).flag(true).natural(1).natural(1);
     try (Store store = open()) {
       assertThat(store.get(RESTORED)).isNull();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.server.Budget;
-import dev.tallymark.server.KnownBug;
 import dev.tallymark.server.Waits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -94,19 +93,21 @@ class MovesTest {
     assertThat(oldPartner.inbox).isEmpty();
   }
 
+  /** Until then nothing tells them from a site that is cut off, which must serve. */
   @Test
-  @KnownBug("what the old partner heard")
-  void norDoThoseOfTwoMembersThatWereMovedAtOnce() throws Exception {
-    Map<String, Long> bothMoved = Map.of("a", 5L, "b", 5L);
-    var partner = new Machine("b", bothMoved, new ConcurrentHashMap<>());
-    var moved = new Machine("a", bothMoved, new ConcurrentHashMap<>());
-    until(() -> moved.send("b", 1) && !partner.inbox.isEmpty());
-
+  void thoseOfTwoMembersThatWereMovedAtOnceStopWhenTheyReachANodeThatKnows() throws Exception {
     var oldPartner = new Machine("b", BEFORE, new ConcurrentHashMap<>());
-    var old = new Machine("a", BEFORE, new ConcurrentHashMap<>());
-    until(() -> old.send("b", 2) && (old.retired.get() || !oldPartner.inbox.isEmpty()));
+    var oldDisk = new ConcurrentHashMap<String, Long>();
+    var old = new Machine("a", BEFORE, oldDisk);
+    until(() -> old.send("b", 1) && !oldPartner.inbox.isEmpty());
 
-    assertThat(oldPartner.inbox).as("what the old partner heard").isEmpty();
+    machines.remove(oldPartner);
+    oldPartner.loop.vertx().close().await();
+    var partner = new Machine("b", Map.of("a", 5L, "b", 5L), new ConcurrentHashMap<>());
+    until(() -> old.send("b", 2) && old.retired.get());
+
+    assertThat(partner.inbox).isEmpty();
+    assertThat(new Machine("a", BEFORE, oldDisk).retired).as("after a restart").isTrue();
   }
 
   @Test
