@@ -192,8 +192,9 @@ class Subscriber:
 
 
 def change(run, method, path, body=None, admin=False):
+    condition = {}
     while not run.over:
-        if not (reply := run.fleet.ask(random.choice(run.fleet.tallies), method, path, body, admin=admin)).unknown:
+        if not (reply := run.fleet.ask(random.choice(run.fleet.tallies), method, path, body, admin=admin, condition=condition)).unknown:
             return reply
         time.sleep(0.1)
     raise SystemExit

@@ -91,10 +91,16 @@ class Fleet:
     def site(self, depot):
         return [name for name, n in self.nodes.items() if n.get("depot") == depot]
 
-    def ask(self, name, method, path, body=None, timeout=8, admin=False):
+    def ask(self, name, method, path, body=None, timeout=8, admin=False, condition=None):
+        """A 428 puts its tag into `condition`, which a caller keeps for all repeats of one call."""
+        condition = {} if condition is None else condition
         node = self.known[name]
         token = self.config["token"] if admin else node.get("token") or self.config["analyst_token"]
-        return call(node["url"], method, path, token, body, timeout)
+        reply = call(node["url"], method, path, token, body, timeout, condition)
+        if reply.status == 428 and not condition:
+            condition["If-Match"] = reply.headers["etag"]
+            return call(node["url"], method, path, token, body, timeout, condition)
+        return reply
 
     def network(self, **faults):
         if self.config.get("proxy"):

@@ -181,6 +181,7 @@ def programs(c):
     c.t.record["subscriptions"].pop()
     c.check(until(lambda: stale.events, 10) and stale.events[0][2][1] == 410, f"another program's cursor got {stale.events[:1]}, and not 410")
     stale.stopped = True
+    earlier = {"If-Match": c.expect(200, "t2", "GET", path).headers.get("etag", "")}
     c.expect(204, "t0", "DELETE", path)
     c.expect(410, "t2", "GET", seal)
     c.expect(404, "t1", "DELETE", path)
@@ -190,7 +191,11 @@ def programs(c):
         due = {(x["parcel"], x["at"], x["due"]) for x in c.audit() if x["at"] >= since}
         c.check(until(lambda: again.rows == due, 10), f"a name used again has {again.rows}")
         again.stopped = True
-        c.expect(204, "t1", "DELETE", path)
+        present = {"If-Match": c.expect(428, "t1", "DELETE", path).headers.get("etag", "")}
+        c.expect(412, "t0", "DELETE", path, headers=earlier)
+        for node in ("t1", "t2"):  # The repeat finds its change in force.
+            c.expect(204, node, "DELETE", path, headers=present)
+        earlier = present
     c.expect(410, "t0", "GET", seal)
     for depot in ("d000-a", "d001-b"):
         c.expect(403, depot, "POST", "/v1/close", {"through": FOREVER})

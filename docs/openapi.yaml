@@ -53,6 +53,7 @@ paths:
       responses:
         '200':
           description: 'The schema.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Schema'}}}
         default: {$ref: '#/components/responses/Problem'}
     put:
@@ -60,14 +61,18 @@ paths:
       tags: [fleet]
       summary: 'Add streams, static relations, or columns with defaults'
       description: Takes the admin's token, at a tally node.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: 'The whole schema.'}}}
       responses:
         '200':
           description: 'The schema as it now is.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Schema'}}}
         '422': {$ref: '#/components/responses/Problem', description: 'It is wrong, or does more than add. Nothing was changed.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stats:
     get:
@@ -170,6 +175,7 @@ paths:
       responses:
         '200':
           description: 'The setting in force.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Clock'}}}
         default: {$ref: '#/components/responses/Problem'}
     put:
@@ -177,13 +183,17 @@ paths:
       tags: [depot]
       summary: 'Have the depot close by the wall clock, or only when told to'
       description: Takes the admin's token.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ClockSetting'}}}
       responses:
         '200':
           description: 'The setting is durable on both members.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Clock'}}}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/sources:
     get:
@@ -255,18 +265,23 @@ paths:
         - {name: handover, in: query, description: '`false` gives up the rows that the earlier versions are still waiting on. Only for a replacement.', schema: {type: boolean}}
         - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
       responses:
         '201':
           description: 'It was added.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
         '200':
           description: 'It was replaced, or the same was there already.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'The name holds another program, or a subscriber is past the `start` of a replacement.'}
         '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        '428': {$ref: '#/components/responses/Precondition', description: 'The name has held another program, so deleting or replacing this one takes `If-Match`.'}
         default: {$ref: '#/components/responses/Problem'}
     get:
       operationId: getProgram
@@ -275,11 +290,13 @@ paths:
       description: Takes an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: brief, in: query, description: 'Gives only its entry in the list of programs.', schema: {type: boolean}}
       responses:
         '200':
-          description: 'The program.'
-          content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
-        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+          description: 'The program, or with `brief` its summary.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {anyOf: [{$ref: '#/components/schemas/Program'}, {$ref: '#/components/schemas/ProgramSummary'}]}}}
+        '404': {$ref: '#/components/responses/Precondition', description: 'There is no such program. The tag is for adding one.'}
         default: {$ref: '#/components/responses/Problem'}
     delete:
       operationId: removeProgram
@@ -288,10 +305,14 @@ paths:
       description: Takes its author's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '204':
           description: 'It is gone.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        '428': {$ref: '#/components/responses/Precondition', description: 'The name has held another program, so deleting or replacing this one takes `If-Match`.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}/resume:
     post:
@@ -302,11 +323,14 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: quotas, in: query, description: 'Multiplies its quotas. For the admin.', schema: {type: integer, format: int64}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '200':
           description: 'It runs.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/ProgramSummary'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}/priority:
     put:
@@ -316,15 +340,18 @@ paths:
       description: Takes its author's token, or the admin's for a move into or out of `critical`.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [priority], properties: {priority: {$ref: '#/components/schemas/Priority'}}}}}
       responses:
         '200':
           description: 'It has that priority.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/ProgramSummary'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         '422': {$ref: '#/components/responses/Problem', description: 'Facts that it reads have expired.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}/versions:
     get:
@@ -337,6 +364,7 @@ paths:
       responses:
         '200':
           description: 'The last 64, or all from the oldest that still runs if those are more.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Versions'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         default: {$ref: '#/components/responses/Problem'}
@@ -353,13 +381,17 @@ paths:
         - {name: handover, in: query, description: 'As for a replacement.', schema: {type: boolean}}
         - {name: force, in: query, description: 'As for a replacement.', schema: {type: boolean}}
         - {name: local_work, in: query, description: 'As for a replacement.', schema: {$ref: '#/components/schemas/LocalWork'}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '200':
           description: 'It has a new version.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program or version.'}
         '409': {$ref: '#/components/responses/Problem', description: 'A subscriber is past that time.'}
         '422': {$ref: '#/components/responses/Problem', description: 'Facts that it reads have expired.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        '428': {$ref: '#/components/responses/Precondition', description: 'The name has held another program, so deleting or replacing this one takes `If-Match`.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/statics/{name}:
     get:
@@ -372,6 +404,7 @@ paths:
       responses:
         '200':
           description: 'The founding table is version 1.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Tables'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such static relation.'}
         default: {$ref: '#/components/responses/Problem'}
@@ -383,17 +416,20 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: from, in: query, description: 'It holds for the answers that become final after this time: by default the earliest that no subscriber has passed.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: 'A row on each line, with tabs between its values.'}}}
       responses:
         '200':
           description: 'It is in force from then on.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Table'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'A line is malformed.'}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such static relation.'}
         '409': {$ref: '#/components/responses/Problem', description: 'A subscriber is past that time.'}
         '422': {$ref: '#/components/responses/Problem', description: 'Some `programs` cannot start again.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}/answers:
     get:
@@ -584,14 +620,17 @@ paths:
       description: Takes the admin's token. It cannot be undone.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [reason], properties: {reason: {type: string}}}}}
       responses:
         '200':
           description: 'It holds.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Depot'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'The site still serves, or has not been admitted.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/fleet/lateness:
     get:
@@ -637,6 +676,7 @@ paths:
       responses:
         '200':
           description: 'Every depot.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {type: object, required: [depots], properties: {depots: {type: array, items: {$ref: '#/components/schemas/Depot'}}}}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/depots/{name}:
@@ -647,17 +687,21 @@ paths:
       description: Takes the admin's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewDepot'}}}
       responses:
         '201':
           description: 'It was added.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {type: object, required: [depot], properties: {depot: {type: string}}}}}
         '200':
           description: 'It was there already.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {type: object, required: [depot], properties: {depot: {type: string}}}}}
         '409': {$ref: '#/components/responses/Problem', description: 'A name or the token is taken.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tallies:
     get:
@@ -668,6 +712,7 @@ paths:
       responses:
         '200':
           description: 'The placement.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tallies/{name}:
@@ -678,14 +723,18 @@ paths:
       description: Takes the admin's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '201':
           description: 'It was added.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
         '200':
           description: 'It was there already.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'A depot''s node has this name.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
     delete:
       operationId: removeTally
@@ -694,9 +743,11 @@ paths:
       description: Takes the admin's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '204': {description: 'It has been removed.'}
         '409': {$ref: '#/components/responses/Problem', description: 'It votes in the catalog, or runs a shard.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/depots/{name}/spares/{node}:
     put:
@@ -707,9 +758,11 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: node, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '204': {description: 'It is a node of that depot.'}
         '409': {$ref: '#/components/responses/Problem', description: 'The name is taken, or the depot cannot have it.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
     delete:
       operationId: removeSpare
@@ -719,9 +772,11 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: node, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '204': {description: 'It has been removed.'}
         '409': {$ref: '#/components/responses/Problem', description: 'It is the owner or the replica.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/revocations/{node}:
     put:
@@ -731,12 +786,14 @@ paths:
       description: Takes the admin's token.
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [issued_before], properties: {issued_before: {$ref: '#/components/schemas/TimeIn'}}}}}
       responses:
         '204': {description: 'They are revoked.'}
         '400': {$ref: '#/components/responses/Problem', description: 'The time is in the future.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/shards/{number}:
     put:
@@ -746,17 +803,21 @@ paths:
       description: Takes the admin's token.
       parameters:
         - {name: number, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [twins], properties: {twins: {type: array, items: {type: string}}}}}}
       responses:
         '202':
           description: 'The move has begun.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
         '200':
           description: 'It is there already.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'No such shard or nodes.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/retention:
     get:
@@ -767,6 +828,7 @@ paths:
       responses:
         '200':
           description: 'In event time.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
         default: {$ref: '#/components/responses/Problem'}
     put:
@@ -774,14 +836,18 @@ paths:
       tags: [fleet]
       summary: 'Change that'
       description: Takes the admin's token.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
       responses:
         '200':
           description: 'As it now is.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'The fleet has one tally node.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/blinding:
     get:
@@ -792,6 +858,7 @@ paths:
       responses:
         '200':
           description: 'As the catalog has them.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Blinding'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/blinding/caps:
@@ -800,13 +867,17 @@ paths:
       tags: [fleet]
       summary: 'Set, change or remove one cap'
       description: Takes the admin's token. With neither `program` nor `author`, it caps all programs together. With `guesses` in place of `values`, it sets an author's limit of guesses.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, properties: {program: {type: string}, author: {type: string}, values: {type: [integer, 'null'], minimum: 0}, guesses: {type: [integer, 'null'], minimum: 0}}}}}
       responses:
         '200':
           description: 'As they now are.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Blinding'}}}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/blinding/key:
     put:
@@ -814,14 +885,18 @@ paths:
       tags: [fleet]
       summary: 'Record the fingerprint of a key, for a fleet that was founded without one'
       description: Takes the admin's token.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [fingerprint], properties: {fingerprint: {type: string}}}}}
       responses:
         '200':
           description: 'It is recorded.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Blinding'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'The fleet has another key.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:
@@ -832,6 +907,7 @@ paths:
       responses:
         '200':
           description: 'Without their secrets.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}}}}}
         default: {$ref: '#/components/responses/Problem'}
     post:
@@ -839,13 +915,17 @@ paths:
       tags: [tokens]
       summary: 'Issue a token'
       description: Takes the admin's token.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewToken'}}}
       responses:
         '201':
           description: 'The token is shown this once.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tokens/{id}:
     delete:
@@ -855,11 +935,14 @@ paths:
       description: Takes the admin's token.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
       responses:
         '204':
           description: 'It is revoked.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
         '404': {$ref: '#/components/responses/Problem', description: 'No token has that id.'}
         '409': {$ref: '#/components/responses/Problem', description: 'It is the last admin''s token that never expires.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /:
     get:
@@ -888,7 +971,15 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
+  parameters:
+    IfMatch: {name: If-Match, in: header, description: 'The change is made only if this `ETag` is current. Keep it for every retry.', schema: {type: string}}
+  headers:
+    ETag: {description: 'Names the present state. It never recurs.', schema: {type: string}}
   responses:
+    Precondition:
+      description: Nothing was done.
+      headers: {ETag: {$ref: '#/components/headers/ETag'}}
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
     Problem:
       description: 401 without a valid token, and 403 if it may not make the call. Other refusals say what to do.
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
@@ -986,6 +1077,7 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
+        etag: {type: string, description: 'For `If-Match`, with its quotes.'}
         suspended: {type: string, description: 'The reason.'}
     Meters:
       type: object
@@ -1021,6 +1113,7 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
+        etag: {type: string, description: 'For `If-Match`, with its quotes.'}
         suspended: {type: string, description: 'The reason.'}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
@@ -1349,6 +1442,7 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
+        etag: {type: string, description: 'For `If-Match`, with its quotes.'}
         suspended: {type: string, description: 'The reason.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
         answers: {type: integer, format: int64}

@@ -20,7 +20,6 @@ EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
 SILENCE_SECONDS = 45
 WHY_SECONDS = 130
 # A node that is cut off still sends keep-alives, so one that has had no news for this long is left.
-_FROM_A_PROXY = (502, 504)
 QUIET_SECONDS = 9
 # How long a reading of pages waits for a node that is neither cut off nor behind.
 CATCH_UP_SECONDS = 10
@@ -34,14 +33,19 @@ Answer.__doc__ = "A final answer. Its row is a dict, with times in milliseconds 
 class Refused(Exception):
     """A node understood the call and said no. `problem` has its reply."""
 
-    def __init__(self, problem):
+    def __init__(self, problem, etag=None):
         super().__init__(problem.get("detail"))
         self.problem = problem
         self.status = problem.get("status")
+        self.etag = etag
 
 
 class Unavailable(Exception):
     """No node gave a whole reply in time. It is safe to make the call again."""
+
+
+class Superseded(Exception):
+    """A try got no reply, and then somebody else changed the program. This change may have come first."""
 
 
 class Incomplete(UserWarning):
@@ -228,50 +232,46 @@ class Client:
             with reply:
                 return json.loads(reply.read() or "null")
 
-        return self._open(method, path, query, body, timeout=timeout, then=read)
+        condition = self._condition(path, timeout) if method in ("PUT", "DELETE") else {}
+        return self._open(method, path, query, body, lambda url: condition, timeout, read)
+
+    def _condition(self, program: str, timeout: float) -> dict[str, str]:
+        """Every try of a change names the state that it means, so one that arrives late undoes nothing."""
+        try:
+            with self._open("GET", program, {"brief": "true"}, timeout=timeout) as reply:
+                tag = reply.headers.get("ETag")
+        except Refused as refusal:
+            # A name that holds nothing has a tag too. Any other refusal awaits the change as well.
+            tag = refusal.etag
+        return {"If-Match": tag} if tag else {}
 
     def _open(self, method, path, query=None, body=None, headers=lambda url: {},
               timeout=SILENCE_SECONDS, then=lambda reply: reply):
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = path + ("?" + urllib.parse.urlencode(given, doseq=True) if given else "")
         deadline = time.monotonic() + self._patience
+        in_doubt = False
         while True:
             request = urllib.request.Request(
                 self._urls[0] + target,
                 data=None if body is None else body.encode(),
                 headers={"Authorization": "Bearer " + self._token, **headers(self._urls[0])},
                 method=method)
-            void_at = 0
             try:
-                if method in ("PUT", "DELETE") and (node_time := self._node_time(timeout)):
-                    request.add_header("Tallymark-Deadline", str(node_time + int(timeout * 1000)))
-                    void_at = time.monotonic() + timeout
                 return then(urllib.request.urlopen(request, timeout=timeout, context=self._tls))
             except urllib.error.HTTPError as error:
-                if error.code not in _FROM_A_PROXY:
-                    void_at = 0
                 last = error.read().decode(errors="replace")
+                if error.code == 412 and in_doubt:
+                    raise Superseded("a try got no reply, and somebody else has since changed the program") from None
                 if error.code < 500 and error.code not in (408, 429):
-                    raise Refused(json.loads(last)) from None
+                    raise Refused(json.loads(last), error.headers.get("ETag")) from None
             except (OSError, http.client.HTTPException) as error:
                 last = error
-            # Until its deadline a try with no reply may still act, and undo the caller's next change.
-            time.sleep(max(0, void_at - time.monotonic()))
+            in_doubt |= not isinstance(getattr(last, "reason", None), ConnectionRefusedError)
             if time.monotonic() > deadline:
                 raise Unavailable(f"no tally node gave a reply. The last said: {last}")
             self._urls.rotate(-1)
             time.sleep(0.2)
-
-    def _node_time(self, timeout):
-        """The first node's clock, which it tells even if it is not healthy. An earlier build does not."""
-        try:
-            reply = urllib.request.urlopen(self._urls[0] + "/v1/health", timeout=timeout, context=self._tls)
-        except urllib.error.HTTPError as error:
-            if error.code in _FROM_A_PROXY:
-                raise
-            reply = error
-        with reply:
-            return int(reply.headers.get("Tallymark-Time", 0))
 
 
 class _Pages:

@@ -16,13 +16,29 @@ export class Problem extends Error {
   }
 }
 
+/** The calls that change a program. The first group is the program's own path. */
+const PROGRAM_CHANGE = /^(programs\/[^/?]+)(\/priority|\/resume|\/versions\/\d+\/restore)?(\?|$)/;
+
+/**
+ * A change says which state it means, so that it undoes nothing if it arrives late. A screen that
+ * shows the program passes the `If-Match` of what it shows. Otherwise the present tag is read.
+ */
 export async function request(path: string, init: RequestInit): Promise<Response> {
+  const program = (init.method ?? "GET") === "GET" ? undefined : PROGRAM_CHANGE.exec(path)?.[1];
+  if (!program || new Headers(init.headers).has("If-Match")) return send(path, init);
+  const read = await send(`${program}?brief=true`, { signal: init.signal ?? null }, 404);
+  // A proxy that compresses replies marks their tags as weak.
+  const tag = read.headers.get("ETag")?.replace(/^W\//, "");
+  return send(path, tag ? { ...init, headers: { ...init.headers, "If-Match": tag } } : init);
+}
+
+async function send(path: string, init: RequestInit, alsoGood?: number): Promise<Response> {
   const used = token();
   const headers = { ...init.headers, Authorization: `Bearer ${used}` };
   const response = await fetch(`/v1/${path}`, { ...init, headers, cache: "no-store" }).catch(() => {
     throw new Problem(0, "This tally node does not reply. Any other one serves the same console.");
   });
-  if (response.ok) return response;
+  if (response.ok || response.status === alsoGood) return response;
   const body = await response.json().catch(() => ({}));
   if (response.status === 401 && used === token()) {
     signOut("The fleet does not accept that token. It may have expired, or been revoked.");

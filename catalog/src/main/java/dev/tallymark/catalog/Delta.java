@@ -3,10 +3,12 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Blinding;
+import dev.tallymark.node.fleet.ChangeStamps;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
+import dev.tallymark.node.fleet.NameFilter;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
@@ -16,6 +18,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -50,6 +53,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char TABLE = 'r';
   private static final char FENCE = 'f';
   private static final char REMOVED_NAME = 'u';
+  private static final char STAMP = 'x';
+  private static final char USED_NAMES = 'w';
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
@@ -184,7 +189,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
             patch(base.revisions().tables(), TABLE, StaticTable::read),
             patch(base.revisions().fences(), FENCE, AnswerFence::read),
             new RemovedNames(
-                patch(base.revisions().removed().versions(), REMOVED_NAME, In::natural))),
+                patch(base.revisions().removed().versions(), REMOVED_NAME, In::natural)),
+            new ChangeStamps(
+                patch(base.revisions().stamps().stamps(), STAMP, ChangeStamps.Stamp::read),
+                new NameFilter(patch(usedNames(base), USED_NAMES, NameFilter::readBlock)))),
         membership == null ? base.membership() : Membership.read(new In(membership)));
   }
 
@@ -258,6 +266,13 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         REMOVED_NAME,
         (version, out) -> out.natural(version),
         items);
+    compare(
+        before.revisions().stamps().stamps(),
+        after.revisions().stamps().stamps(),
+        STAMP,
+        ChangeStamps.Stamp::write,
+        items);
+    compare(usedNames(before), usedNames(after), USED_NAMES, NameFilter::writeBlock, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
     }
@@ -274,6 +289,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
       items.put(RETENTION, Forms.bytes(after.retention(), Retention::write));
     }
     return items;
+  }
+
+  private static SortedMap<String, BigInteger> usedNames(Fleet fleet) {
+    return fleet.revisions().stamps().usedNames().blocks();
   }
 
   private static <V> void compare(

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** The catalog as every node has it: a copy that takes news, and requests to the voters. */
 final class Follower implements Catalog {
@@ -76,24 +75,17 @@ final class Follower implements Catalog {
 
   @Override
   public void propose(Change change, Consumer<Outcome> done) {
-    proposeUnlessUndone(change, () -> Long.MAX_VALUE, done);
-  }
-
-  @Override
-  public void proposeUnlessUndone(
-      Change change, LongSupplier afterVersion, Consumer<Outcome> done) {
-    propose(change, Proposal.subject(change).isPresent(), afterVersion, done);
+    propose(change, Proposal.subject(change).isPresent(), done);
   }
 
   /**
    * For a change that was decided on this copy. It is void if its subject has been undone since.
    */
   void proposeOnThisVersion(Change change, Consumer<Outcome> done) {
-    propose(change, false, () -> Long.MAX_VALUE, done);
+    propose(change, false, done);
   }
 
-  private void propose(
-      Change change, boolean readsFirst, LongSupplier afterVersion, Consumer<Outcome> done) {
+  private void propose(Change change, boolean readsFirst, Consumer<Outcome> done) {
     if (Forms.bytes(change, Forms::writeChange).length > MAX_CHANGE_BYTES) {
       host.clock().after(0, () -> done.accept(Outcome.REFUSED));
       return;
@@ -105,7 +97,6 @@ final class Follower implements Catalog {
           // After a pause the caller may have given up, had it done elsewhere, and undone it.
           boolean overdue = host.clock().steadyMillis() - calledAt > CHANGE_MILLIS;
           long basis = overdue ? versionAtCall : copy.version();
-          basis = Math.min(basis, afterVersion.getAsLong());
           ask(
               Optional.of(new Proposal(host.random().nextLong(), basis, change)),
               CHANGE_MILLIS,

@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
+import dev.tallymark.node.fleet.Precondition;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -32,6 +33,7 @@ import java.util.function.BiConsumer;
 /** The binary forms of a fleet's parts and of its changes, on disk and on the wire. */
 final class Forms {
   private static final int BY_CALLER = 32;
+  private static final int BY_CALLER_IF = 33;
   private static final int HAS_JOINED = 1;
   private static final int HAS_STATUS = 2;
 
@@ -137,9 +139,11 @@ final class Forms {
       case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
       case Change.IssueToken c -> c.bearer().write(out.octet(30).text(c.hash()).signed(c.now()));
       case Change.RevokeToken c -> out.octet(31).text(c.hash());
-      case Change.ByCaller(Change.Caller caller, Change asked) -> {
-        out.octet(BY_CALLER).text(caller.name()).flag(caller.admin());
-        writeChange(asked, out.text(caller.tokenHash().orElse("")));
+      case Change.ByCaller(Change.Caller caller, var precondition, Change asked) -> {
+        out.octet(precondition.isPresent() ? BY_CALLER_IF : BY_CALLER);
+        out.text(caller.name()).flag(caller.admin()).text(caller.tokenHash().orElse(""));
+        precondition.ifPresent(it -> it.write(out));
+        writeChange(asked, out);
       }
       case Change.Admit c when !c.endedStreams().isEmpty() ->
           out.octet(118)
@@ -172,13 +176,15 @@ final class Forms {
 
   static Change readChange(In in) {
     int kind = in.octet();
-    if (kind != BY_CALLER) {
+    if (kind != BY_CALLER && kind != BY_CALLER_IF) {
       return readChange(kind, in);
     }
     var caller =
         new Change.Caller(
             in.text(), in.flag(), Optional.of(in.text()).filter(hash -> !hash.isEmpty()));
-    return new Change.ByCaller(caller, readChange(in.octet(), in));
+    Optional<Precondition> precondition =
+        kind == BY_CALLER_IF ? Optional.of(Precondition.read(in)) : Optional.empty();
+    return new Change.ByCaller(caller, precondition, readChange(in.octet(), in));
   }
 
   private static Change readChange(int kind, In in) {

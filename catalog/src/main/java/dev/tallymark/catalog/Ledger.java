@@ -88,7 +88,7 @@ final class Ledger {
   /** Whether it, or its caller's second try, may have happened and been undone already. */
   private boolean isOvertaken(Proposal proposal) {
     // The change of this pair that won may be among those that were lost.
-    if (proposal.byCurrentRules()
+    if (proposal.rules() != Proposal.Rules.FORMAT_2
         && proposal.change() instanceof Change.ChangePair
         && proposal.basis() < forgottenThrough) {
       return true;
@@ -108,9 +108,11 @@ final class Ledger {
     }
     Fleet before = fleet;
     Transition transition =
-        proposal.byCurrentRules()
-            ? Transition.of(before, change, reign)
-            : Transition.withHistoryCounted(before, change, reign);
+        switch (proposal.rules()) {
+          case FORMAT_2 -> Transition.withHistoryCounted(before, change, reign);
+          case FORMAT_3 -> Transition.withoutStamps(before, change, reign);
+          case CURRENT -> Transition.of(before, change, reign);
+        };
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
       fleet = LostChanges.notingWhatIsUndone(before, inner, fleet);

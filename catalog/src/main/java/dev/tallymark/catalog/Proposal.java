@@ -9,12 +9,19 @@ import java.util.Optional;
  * One call's wish for a change, however often it is sent.
  *
  * @param basis a version that was committed when the call was made
- * @param byCurrentRules false in the entries of older builds, which must have the same outcomes
- *     when they are replayed
+ * @param rules those of the build that logged it, so that it has the same effect when it is
+ *     replayed
  */
-record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
+record Proposal(long id, long basis, Change change, Rules rules) {
+  /** They are stored by their ordinals. */
+  enum Rules {
+    FORMAT_2,
+    FORMAT_3,
+    CURRENT
+  }
+
   Proposal(long id, long basis, Change change) {
-    this(id, basis, change, true);
+    this(id, basis, change, Rules.CURRENT);
   }
 
   /** What the change acts on, if a later change could undo it and so let it happen again. */
@@ -81,10 +88,18 @@ record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
 
   void write(Out out) {
     Forms.writeChange(change, out.fixed(id).natural(basis));
-    out.flag(byCurrentRules);
+    out.octet(rules.ordinal());
   }
 
   static Proposal read(In in) {
-    return new Proposal(in.fixed(), in.natural(), Forms.readChange(in), in.hasMore() && in.flag());
+    return new Proposal(in.fixed(), in.natural(), Forms.readChange(in), readRules(in));
+  }
+
+  private static Rules readRules(In in) {
+    int ordinal = in.hasMore() ? in.octet() : 0;
+    if (ordinal >= Rules.values().length) {
+      throw new In.Malformed("not a set of rules");
+    }
+    return Rules.values()[ordinal];
   }
 }

@@ -11,13 +11,17 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.EntityTags;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Precondition;
+import dev.tallymark.node.fleet.Resource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -296,20 +300,21 @@ class CatalogTest {
   }
 
   @Test
-  void aChangeIsVoidIfItsSubjectWasUndoneAfterTheVersionThatItNames() {
+  void anAdditionIsRefusedIfItsNameWasUsedAfterItsTagWasRead() {
     var cluster = new Cluster(12, 3, 1);
+    var read = new EntityTags(cluster.newest());
     cluster.commit(add("a"));
-    long before = cluster.newest().version();
-    cluster.commit(new Change.RemoveProgram(before));
+    cluster.commit(new Change.RemoveProgram(cluster.newest().version()));
+    var caller = new Change.Caller("ann", true, Optional.empty());
     var outcomes = new ArrayList<Outcome>();
     for (String name : List.of("a", "b")) {
-      cluster
-          .depots
-          .getLast()
-          .call(catalog -> catalog.proposeUnlessUndone(add(name), () -> before, outcomes::add));
+      Resource program = Resource.program(name);
+      var free = new Precondition(program, List.of(read.of(program)));
+      var change = new Change.ByCaller(caller, Optional.of(free), add(name));
+      cluster.depots.getLast().call(catalog -> catalog.propose(change, outcomes::add));
       cluster.world.run(7_000);
     }
-    assertThat(outcomes).containsExactly(Outcome.UNKNOWN, Outcome.CHANGED);
+    assertThat(outcomes).containsExactly(Outcome.REFUSED, Outcome.CHANGED);
     assertThat(cluster.newest().programs()).containsOnlyKeys("b");
   }
 

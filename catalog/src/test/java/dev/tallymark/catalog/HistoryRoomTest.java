@@ -116,7 +116,7 @@ class HistoryRoomTest {
     Proposal old = Proposal.read(new In(Arrays.copyOf(entry, entry.length - 1)));
 
     assertThat(ledger.apply(old)).isEqualTo(Outcome.REFUSED);
-    assertThat(old.byCurrentRules()).isFalse();
+    assertThat(old.rules()).isEqualTo(Proposal.Rules.FORMAT_2);
   }
 
   private Outcome add(String author, int characters) {

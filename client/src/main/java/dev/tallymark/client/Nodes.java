@@ -18,18 +18,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Nodes of which any can take a call. Every call of the interface is safe to repeat, so one whose
- * outcome is unknown goes to the next node, until one gives a definite reply.
+ * Nodes of which any can take a call. One whose outcome is unknown goes to the next node, until one
+ * gives a definite reply. A {@link ConditionalChange} makes that safe where repeats could do harm.
  */
 final class Nodes {
   // Even at three bytes a character this is below what a depot takes at once.
   private static final int MAX_BODY_CHARS = 5 << 20;
   private static final int MIN_BODY_CHARS = 4 << 10;
   private static final int SLOW_CHARS_A_MILLI = 4;
-
-  /** These only add to what a depot has, or change nothing. */
-  private static final Pattern HARMLESS_WHEN_LATE =
-      Pattern.compile("/v1/(facts/.*|close|sources|drafts/.*|programs/[^/]*/why)");
 
   /** The calls that a scan can wait behind. Two tries of one may be under way at once. */
   private static final Pattern HEDGED =
@@ -87,7 +83,12 @@ final class Nodes {
         HEDGED.matcher(method + " " + path).matches()
             ? Optional.of(hedges.forBody(body.length()))
             : Optional.empty();
-    return retries.insist(node -> once(node, method, path, body), hedge, onFailure);
+    var change = new ConditionalChange();
+    try {
+      return retries.insist(node -> once(node, method, path, body, change), hedge, onFailure);
+    } catch (Refused e) {
+      throw e.status() == 412 && change.isInDoubt() ? new Superseded() : e;
+    }
   }
 
   /** Asks each node once at most, and gives nothing if none has a definite reply. */
@@ -97,16 +98,22 @@ final class Nodes {
 
   JsonNode once(URI node, String method, String path, String body)
       throws IOException, InterruptedException {
+    return once(node, method, path, body, new ConditionalChange());
+  }
+
+  private JsonNode once(URI node, String method, String path, String body, ConditionalChange change)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request = request(node, path).method(method, publisher(body));
     if (body.length() < MIN_BODY_CHARS) {
-      return send(request);
+      return parse(change.attempt(request.build(), this::exchange));
     }
     // A table or a program cannot be split, so on a slow line each try gets more time than the
     // last.
     long usual = patience.attempt().toMillis();
     long limit = Math.clamp(3 * tooShortMillis, usual, usual + body.length() / SLOW_CHARS_A_MILLI);
     try {
-      JsonNode reply = send(request.timeout(Duration.ofMillis(limit)));
+      request.timeout(Duration.ofMillis(limit));
+      JsonNode reply = parse(change.attempt(request.build(), this::exchange));
       tooShortMillis = 0;
       return reply;
     } catch (HttpConnectTimeoutException e) {
@@ -186,20 +193,21 @@ final class Nodes {
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    HttpRequest call = request.build();
-    var handler = HttpResponse.BodyHandlers.ofPublisher();
-    var response =
-        couldUndoALaterCall(call) ? BoundedTry.send(http, call, handler) : http.send(call, handler);
-    String body = WholeBody.read(response.body(), patience.attempt());
-    if (response.statusCode() / 100 != 2) {
-      throw failure(response.statusCode(), body);
-    }
-    return JsonMapper.shared().readTree(body);
+    return parse(exchange(request.build()));
   }
 
-  private static boolean couldUndoALaterCall(HttpRequest call) {
-    return !call.method().equals("GET")
-        && !HARMLESS_WHEN_LATE.matcher(call.uri().getRawPath()).matches();
+  private ConditionalChange.Reply exchange(HttpRequest request)
+      throws IOException, InterruptedException {
+    var response = http.send(request, HttpResponse.BodyHandlers.ofPublisher());
+    return ConditionalChange.Reply.of(
+        response, WholeBody.read(response.body(), patience.attempt()));
+  }
+
+  private static JsonNode parse(ConditionalChange.Reply reply) throws IOException {
+    if (reply.status() / 100 != 2) {
+      throw failure(reply.status(), reply.body());
+    }
+    return JsonMapper.shared().readTree(reply.body());
   }
 
   /** One attempt at a reply that is read line by line. */

@@ -88,6 +88,12 @@ public interface Depot {
   void setClock(OptionalLong allowanceMillis, Consumer<Reply> done);
 
   /**
+   * The same, but only if the depot's log has the revision before this one. Either way the reply
+   * has the setting that is in force.
+   */
+  void compareAndSetClock(Entry.ClockSetting next, Consumer<Reply> done);
+
+  /**
    * Committed facts, for an audit: start with no {@code from}. The pages have every fact that was
    * acknowledged before the first was asked for. Empty if the member cannot be sure of that.
    */

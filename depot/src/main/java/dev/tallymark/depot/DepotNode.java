@@ -132,11 +132,22 @@ public final class DepotNode implements Depot {
         reply -> {
           if (reply instanceof ClockState(Entry.ClockSetting current, _)) {
             var next = new Entry.ClockSetting(current.revision() + 1, allowanceMillis);
-            submit(new Request.SetClock(next), replyTo(done));
+            compareAndSetClock(
+                next,
+                result ->
+                    done.accept(
+                        result instanceof ClockState state && !state.setting().equals(next)
+                            ? new Unavailable("another call set the clock meanwhile")
+                            : result));
           } else {
             done.accept(reply);
           }
         });
+  }
+
+  @Override
+  public void compareAndSetClock(Entry.ClockSetting next, Consumer<Reply> done) {
+    submit(new Request.SetClock(next), replyTo(done));
   }
 
   /** How the depot closes, as far as this node's copy of the log says. Empty means manually. */

@@ -286,12 +286,7 @@ final class Owner {
       lead.append(List.of(wanted));
       followClockSetting(Time.NEVER); // an old close is no sign of an outage here
     }
-    if (clockSetting(log, genesis).equals(wanted)) {
-      replyWithClock(reply -> clockReporter.report(() -> done.accept(reply)));
-    } else {
-      done.accept(
-          new Response.Replied(new Depot.Unavailable("another call set the clock meanwhile")));
-    }
+    replyWithClock(reply -> clockReporter.report(() -> done.accept(reply)));
   }
 
   private void noteSources(Map<String, String> news, Consumer<Response> done) {

@@ -13,13 +13,14 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One thread's worth of HTTP calls, with the admin's token. */
 final class Http implements AutoCloseable {
-  record Reply(int status, Buffer body) {
+  record Reply(int status, Buffer body, Optional<String> etag) {
     JsonNode json() {
       return JsonMapper.shared().readTree(body.getBytes());
     }
@@ -66,10 +67,24 @@ final class Http implements AutoCloseable {
 
   /** A call that got no reply has the status 0. Call it on this thread. */
   Future<Reply> call(HttpMethod method, String url, String body) {
+    return call(method, url, body, Optional.empty());
+  }
+
+  private Future<Reply> call(HttpMethod method, String url, String body, Optional<String> ifMatch) {
     return open(method, url)
+        .map(request -> ifMatch.map(tag -> request.putHeader("If-Match", tag)).orElse(request))
         .compose(request -> request.idleTimeout(SILENCE_MILLIS).send(body))
-        .compose(response -> response.body().map(bytes -> new Reply(response.statusCode(), bytes)))
-        .otherwise(failure -> new Reply(0, Buffer.buffer(failure.toString())));
+        .compose(
+            response ->
+                response
+                    .body()
+                    .map(
+                        bytes ->
+                            new Reply(
+                                response.statusCode(),
+                                bytes,
+                                Optional.ofNullable(response.getHeader("ETag")))))
+        .otherwise(failure -> new Reply(0, Buffer.buffer(failure.toString()), Optional.empty()));
   }
 
   /** The same, from any thread. */
@@ -87,14 +102,19 @@ final class Http implements AutoCloseable {
     run(
         new Runnable() {
           private int node;
+          private Optional<String> ifMatch = Optional.empty();
 
           @Override
           public void run() {
-            call(method, nodes.get(node).url() + path, body)
+            call(method, nodes.get(node).url() + path, body, ifMatch)
                 .onSuccess(
                     got -> {
                       if (got.status / 100 == 2) {
                         reply.complete(got);
+                      } else if (got.status == 428 && ifMatch.isEmpty() && got.etag.isPresent()) {
+                        // The name has been used before. Every later try keeps this tag.
+                        ifMatch = got.etag;
+                        run();
                       } else if ((got.status == 0 || got.status == 429 || got.status == 503)
                           && Timetable.now() < deadline) {
                         node = got.status == 429 ? node : (node + 1) % nodes.size();

@@ -1,6 +1,6 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.client.BoundedTry;
+import dev.tallymark.client.ConditionalChange;
 import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
@@ -87,6 +87,7 @@ record Admin(FleetDir dir) {
     boolean denied = false;
     // The client may be shared, so it is not closed.
     HttpClient http = Trust.of(keys.authority()).http();
+    var change = new ConditionalChange();
     for (String tally : config.tallies()) {
       var request =
           HttpRequest.newBuilder(URI.create(keys.url(config.process(tally)) + path))
@@ -94,18 +95,15 @@ record Admin(FleetDir dir) {
               .timeout(PATIENCE)
               .method(method, BodyPublishers.ofString(body));
       try {
-        HttpResponse<String> reply =
-            method.equals("GET")
-                ? http.send(request.build(), BodyHandlers.ofString())
-                : BoundedTry.send(http, request.build(), BodyHandlers.ofString());
-        if (reply.statusCode() / 100 == 2) {
+        ConditionalChange.Reply reply = change.attempt(request.build(), one -> send(http, one));
+        if (reply.status() / 100 == 2) {
           return Json.MAPPER.readTree(reply.body());
         }
-        if (List.of(400, 404, 409).contains(reply.statusCode())) {
+        if (List.of(400, 404, 409, 412).contains(reply.status())) {
           throw new BadConfig(
               Json.MAPPER.readTree(reply.body()).path("detail").asString(reply.body()));
         }
-        denied |= reply.statusCode() == 401 || reply.statusCode() == 403;
+        denied |= reply.status() == 401 || reply.status() == 403;
         troubles.append("\n  " + tally + ": " + reply.body().strip());
       } catch (IOException e) {
         troubles.append("\n  " + tally + ": " + e);
@@ -116,6 +114,12 @@ record Admin(FleetDir dir) {
     }
     throw new BadConfig(
         "No tally node confirmed " + what + ". Run this again when they are up." + troubles);
+  }
+
+  private static ConditionalChange.Reply send(HttpClient http, HttpRequest request)
+      throws IOException, InterruptedException {
+    HttpResponse<String> response = http.send(request, BodyHandlers.ofString());
+    return ConditionalChange.Reply.of(response, response.body());
   }
 
   /** What the node says of its health, with any status, or nothing if it cannot be reached. */

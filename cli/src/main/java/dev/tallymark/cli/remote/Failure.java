@@ -1,6 +1,7 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.Refused;
+import dev.tallymark.client.Superseded;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -51,6 +52,9 @@ public final class Failure extends RuntimeException {
           refused.status() == 401 || refused.status() == 403 ? Exit.DENIED : Exit.NO,
           inCommands(detail));
     }
+    if (e instanceof Superseded) {
+      return new Failure(Exit.NO_REPLY, String.valueOf(e.getMessage()));
+    }
     Throwable last = Objects.requireNonNullElse(e.getCause(), e);
     return new Failure(
         Exit.NO_REPLY, "No node gave a reply (" + why(last) + "). It is safe to try again.");
@@ -83,6 +87,9 @@ public final class Failure extends RuntimeException {
     return detail
         .replace("GET /v1/programs", "`tallymark programs`")
         .replace("GET /v1/tokens", "`tallymark token list`")
+        .replaceFirst(
+            " since you read it: `If-Match`.*",
+            " while the command ran. Look at it, and see whether you still want the change.")
         .replaceFirst(
             "Send `Authorization: Bearer TOKEN`.*",
             "The fleet does not know this token. Has it been revoked?");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallymark.cli.InProcess;
-import dev.tallymark.cli.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,7 +26,7 @@ class LateTryIT {
       """
       import sys, tallymark
       client = tallymark.Client(sys.argv[1].split(','), sys.argv[2])
-      client._call('DELETE', '/v1/programs/by-python', timeout=10)
+      client.delete('by-python')
       """;
 
   private final List<HttpRequest.Builder> stalled = new CopyOnWriteArrayList<>();
@@ -55,6 +54,7 @@ class LateTryIT {
               () -> run(urls, tally, "programs", "delete", "deleted"),
               () -> run(urls, tally, "deploy", rules, "--name", "added"),
               () -> run(urls, tally, "static", "region", table),
+              () -> run(urls, tally, "cap", "--fleet", "5"),
               () -> Shell.run("env", path, "python3", "-Bc", PYTHON, urls, tally.token()).status());
       for (var status : threads.invokeAll(commands)) {
         assertThat(status.get()).isZero();
@@ -63,24 +63,25 @@ class LateTryIT {
       tally.insist("PUT", "/v1/programs/by-python", source);
       tally.insist("DELETE", "/v1/programs/added", "");
       tally.insist("PUT", "/v1/statics/region", "d000\tcorrected\n").is(200);
+      tally.insist("PUT", "/v1/blinding/caps", "{\"values\": null}").is(200);
       String corrected = tally.insist("GET", "/v1/statics/region", "").text();
 
       assertThat(stalled).hasSizeGreaterThanOrEqualTo(commands.size());
       for (HttpRequest.Builder request : stalled) {
-        tally.send(request);
+        tally.send(request).is(412);
       }
       assertThat(tally.insist("GET", "/v1/programs", "").json().findValuesAsString("name"))
           .containsExactlyInAnyOrder("deleted", "by-python");
       assertThat(tally.insist("GET", "/v1/statics/region", "").text()).isEqualTo(corrected);
+      assertThat(tally.insist("GET", "/v1/blinding", "").json().get("caps")).isEmpty();
     } finally {
       line.stop(0);
     }
   }
 
-  /** The caller is one like curl, which says nothing of when it gives a try up. */
+  /** The caller is one like curl, which does not say which program it means. */
   @Test
-  @KnownBug("the program that was added after the try was given up")
-  void norDoesATryWithNoDeadline(@TempDir Path temp) throws Exception {
+  void norDoesATryWithNoTag(@TempDir Path temp) throws Exception {
     try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
       Node tally = cluster.node("t0").as(cluster.adminToken());
       String source = ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.\n";
@@ -113,8 +114,8 @@ class LateTryIT {
               .method(
                   exchange.getRequestMethod(),
                   HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
-      if (exchange.getRequestHeaders().getFirst("Tallymark-Deadline") instanceof String deadline) {
-        request.header("Tallymark-Deadline", deadline);
+      if (exchange.getRequestHeaders().getFirst("If-Match") instanceof String tag) {
+        request.header("If-Match", tag);
       }
       if (List.of("PUT", "DELETE").contains(exchange.getRequestMethod())) {
         stalled.add(request);
@@ -123,8 +124,8 @@ class LateTryIT {
       var reply = tally.http().send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
       reply
           .headers()
-          .firstValue("Tallymark-Time")
-          .ifPresent(time -> exchange.getResponseHeaders().add("Tallymark-Time", time));
+          .firstValue("ETag")
+          .ifPresent(tag -> exchange.getResponseHeaders().add("ETag", tag));
       exchange.sendResponseHeaders(reply.statusCode(), 0);
       exchange.getResponseBody().write(reply.body());
     } catch (InterruptedException e) {

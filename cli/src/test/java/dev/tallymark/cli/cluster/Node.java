@@ -54,12 +54,25 @@ public record Node(JsonNode entry, String token, HttpClient http) {
 
   /** Repeats a call whose outcome is unknown, as a client must. */
   public Reply insist(String method, String path, String body) throws Exception {
+    return insist(request(path).method(method, BodyPublishers.ofString(body)));
+  }
+
+  public Reply insistIfMatch(String tag, String method, String path, String body) throws Exception {
+    return insist(
+        request(path).header("If-Match", tag).method(method, BodyPublishers.ofString(body)));
+  }
+
+  public String etagOf(String path) throws Exception {
+    return insist("GET", path, "").etag();
+  }
+
+  private Reply insist(HttpRequest.Builder request) throws Exception {
     var last = new ArrayList<Reply>();
     Shell.eventually(
-        method + " " + path + " at " + name(),
+        request.build() + " at " + name(),
         () -> {
           try {
-            last.add(call(method, path, body));
+            last.add(send(request));
             return last.getLast().status() != 503 && last.getLast().status() != 429;
           } catch (IOException _) {
             return false;

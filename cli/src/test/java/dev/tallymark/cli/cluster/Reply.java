@@ -8,6 +8,10 @@ import tools.jackson.databind.JsonNode;
 
 /** An HTTP reply. */
 public record Reply(HttpResponse<String> response) {
+  public String etag() {
+    return response.headers().firstValue("ETag").orElseThrow();
+  }
+
   public int status() {
     return response.statusCode();
   }

@@ -59,7 +59,7 @@ class TallyApiIT {
     t1.call("PUT", "/v1/programs/m", SEEN).is(409);
 
     try (Subscriber subscriber = t0.subscribe("m")) {
-      t2.call("DELETE", "/v1/programs/m", "").is(204);
+      t2.insistIfMatch(t2.etagOf("/v1/programs/m"), "DELETE", "/v1/programs/m", "").is(204);
       for (String path : List.of("", "/answers", "/waiting")) {
         t1.get("/v1/programs/m" + path).is(404);
       }

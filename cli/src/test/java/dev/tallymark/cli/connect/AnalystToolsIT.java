@@ -197,11 +197,11 @@ class AnalystToolsIT {
       cluster.closeAll(8 * DAY);
       awaitComplete(database, sink, 8, 3 * LOST);
 
-      tally.insist("DELETE", MISSING, "");
+      tally.insistIfMatch(tally.etagOf(MISSING), "DELETE", MISSING, "");
       tally.insist("PUT", MISSING, program("missing"));
       assertThat(sink.lastWords()).containsPattern("another program|no program|been removed");
 
-      tally.insist("DELETE", MISSING, "");
+      tally.insistIfMatch(tally.etagOf(MISSING), "DELETE", MISSING, "");
       tally.insist("PUT", MISSING, program("missing").replace("missing", "lost")).is(201);
       cluster.closeAll(9 * DAY);
       String claims =

@@ -2,7 +2,6 @@ package dev.tallymark.node.fleet;
 
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** The catalog, as any node sees it. Nothing on the data path waits for it. */
 public interface Catalog {
@@ -22,15 +21,6 @@ public interface Catalog {
 
   /** Calls back once. Unless the outcome is unknown, {@link #current} reflects it by then. */
   void propose(Change change, Consumer<Outcome> done);
-
-  /**
-   * The same, but a change that a later one could undo is void if that happened after a version.
-   * The version is asked for just before the change is sent.
-   */
-  default void proposeUnlessUndone(
-      Change change, LongSupplier afterVersion, Consumer<Outcome> done) {
-    propose(change, done);
-  }
 
   /**
    * Calls back once, and soon: with true if {@link #current} now has every change made before this

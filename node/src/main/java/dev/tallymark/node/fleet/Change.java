@@ -266,7 +266,13 @@ public sealed interface Change {
 
   /**
    * A change that someone asked for over HTTP. Refused if their token has been revoked, or if it
-   * would take them over their {@link ProgramQuota}.
+   * would take them over their {@link ProgramQuota}. If its precondition fails, it is refused
+   * unless it is in force already.
    */
-  record ByCaller(Caller caller, Change change) implements Change {}
+  record ByCaller(Caller caller, Optional<Precondition> precondition, Change change)
+      implements Change {
+    public ByCaller(Caller caller, Change change) {
+      this(caller, Optional.empty(), change);
+    }
+  }
 }

@@ -132,6 +132,9 @@ public final class OldTables {
     var tables = new TreeMap<>(revisions.tables());
     smaller.forEach(table -> tables.put(table.key(), table));
     return new Revisions(
-        Collections.unmodifiableSortedMap(tables), revisions.fences(), revisions.removed());
+        Collections.unmodifiableSortedMap(tables),
+        revisions.fences(),
+        revisions.removed(),
+        revisions.stamps());
   }
 }

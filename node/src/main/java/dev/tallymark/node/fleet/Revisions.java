@@ -9,15 +9,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The catalog's later tables of static relations, the replacements that are under way, and the
- * names that have been given up.
+ * The catalog's later tables of static relations, the replacements that are under way, the names
+ * that have been given up, and when each resource was last changed.
  */
 public record Revisions(
     SortedMap<String, StaticTable> tables,
     SortedMap<String, AnswerFence> fences,
-    RemovedNames removed) {
+    RemovedNames removed,
+    ChangeStamps stamps) {
   public static final Revisions NONE =
-      new Revisions(Collections.emptySortedMap(), Collections.emptySortedMap(), RemovedNames.NONE);
+      new Revisions(
+          Collections.emptySortedMap(),
+          Collections.emptySortedMap(),
+          RemovedNames.NONE,
+          ChangeStamps.NONE);
 
   /** All tables together, compressed. A whole fleet must fit one message. */
   public static final int MAX_TABLE_BYTES = 4 << 20;
@@ -74,22 +79,26 @@ public record Revisions(
   public Revisions with(StaticTable table) {
     var more = new TreeMap<>(tables);
     more.put(table.key(), table);
-    return new Revisions(Collections.unmodifiableSortedMap(more), fences, removed);
+    return new Revisions(Collections.unmodifiableSortedMap(more), fences, removed, stamps);
   }
 
   Revisions with(AnswerFence fence) {
     var more = new TreeMap<>(fences);
     more.put(fence.key(), fence);
-    return new Revisions(tables, Collections.unmodifiableSortedMap(more), removed);
+    return new Revisions(tables, Collections.unmodifiableSortedMap(more), removed, stamps);
   }
 
   Revisions without(AnswerFence fence) {
     var fewer = new TreeMap<>(fences);
     fewer.remove(fence.key());
-    return new Revisions(tables, Collections.unmodifiableSortedMap(fewer), removed);
+    return new Revisions(tables, Collections.unmodifiableSortedMap(fewer), removed, stamps);
   }
 
   Revisions withRemoved(String program, long version) {
-    return new Revisions(tables, fences, removed.with(program, version));
+    return new Revisions(tables, fences, removed.with(program, version), stamps);
+  }
+
+  Revisions with(ChangeStamps newer) {
+    return new Revisions(tables, fences, removed, newer);
   }
 }

@@ -30,8 +30,16 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   /** A program that gets an id is marked with the {@linkplain Deployment#reign reign}. */
-  @SuppressWarnings("ReferenceEquality") // most changes leave the very same map of programs
   public static Transition of(Fleet fleet, Change change, long reign) {
+    Transition next = withoutStamps(fleet, change, reign);
+    return next.outcome == Outcome.CHANGED
+        ? changed(ChangeStamps.stamped(fleet, change, next.fleet, reign))
+        : next;
+  }
+
+  /** For a log of format 3, which must be replayed to the very fleets that the nodes have saved. */
+  @SuppressWarnings("ReferenceEquality") // most changes leave the very same map of programs
+  public static Transition withoutStamps(Fleet fleet, Change change, long reign) {
     Transition next = withinOldLimits(fleet, change, reign);
     if (next.fleet.programs() == fleet.programs()) {
       return next;
@@ -116,7 +124,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (!asked.caller().tokenHash().stream().allMatch(fleet.tokens()::containsKey)) {
       return unchanged(fleet, false);
     }
-    return apply(fleet, asked.change(), reign);
+    Transition next = apply(fleet, asked.change(), reign);
+    boolean stale =
+        asked.precondition().filter(it -> !it.allows(asked.change(), fleet)).isPresent();
+    return stale ? unchanged(fleet, next.outcome == Outcome.ALREADY_SO) : next;
   }
 
   private static boolean isOverfull(Fleet fleet) {

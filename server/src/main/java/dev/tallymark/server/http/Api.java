@@ -66,7 +66,7 @@ public final class Api {
         "/v1/health",
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
-    var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
+    var clock = new ClockCalls(depot, genesis, supervisor, bodies, listedAsManual);
     var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forScanners(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
@@ -90,7 +90,7 @@ public final class Api {
     var sources = new SourceCalls(supervisor, bodies);
     routes.add("GET", SOURCES, gate.forDepot(depot, site.unlessWrittenOff(sources::get)));
     routes.add("PUT", SOURCES, gate.forDepot(depot, site.unlessWrittenOff(sources::put)));
-    routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));
+    routes.add("GET", "/v1/schema", gate.forAnyone(clock::schema));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
     Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, HELD, SEAL)
@@ -119,6 +119,7 @@ public final class Api {
     var gate = new Gate(supervisor, access);
 
     Bodies bodies = bodies();
+    routes.serveResourcesOf(() -> supervisor.catalog().fleet().orElse(genesis.fleet()));
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis::schema, supervisor);
@@ -275,9 +276,6 @@ public final class Api {
       Function<R, Health> health,
       Function<R, ObjectNode> details) {
     return exchange -> {
-      exchange
-          .response()
-          .putHeader(CallDeadline.TIME_HEADER, Long.toString(System.currentTimeMillis()));
       var session = new Session<>(exchange, supervisor);
       if (session.ask(it -> it.catalog().trouble()).orElse(null) instanceof String stuck) {
         throw Problem.unavailable(stuck);

@@ -8,14 +8,11 @@ import java.util.function.Consumer;
 
 /**
  * The catalog as a handler has it. Every change is proposed in the caller's name, so the catalog
- * itself checks the token and the quota at the moment when the change takes effect.
- *
- * @param inTime the catalog as this node had it at a moment before the caller's deadline
+ * itself checks the token, the quota and any precondition at the moment when the change takes
+ * effect.
  */
-record CallerCatalog(Catalog catalog, Change.Caller caller, Optional<InTime> inTime)
+record CallerCatalog(Catalog catalog, Change.Caller caller, Optional<ConditionalCall> call)
     implements Catalog {
-  record InTime(CallDeadline deadline, Fleet fleet) {}
-
   @Override
   public Fleet current() {
     return catalog.current();
@@ -28,16 +25,12 @@ record CallerCatalog(Catalog catalog, Change.Caller caller, Optional<InTime> inT
 
   @Override
   public void propose(Change change, Consumer<Outcome> done) {
-    var asked = new Change.ByCaller(caller, change);
-    if (!(inTime.orElse(null) instanceof InTime(CallDeadline deadline, Fleet then))) {
-      catalog.propose(asked, done);
-    } else if (deadline.hasPassed() && CallDeadline.isSuperseded(change, then, current())) {
-      // The read is only so that the callback does not come from within this call.
-      catalog.refresh(_ -> done.accept(Outcome.UNKNOWN));
-    } else {
-      catalog.proposeUnlessUndone(
-          asked, () -> deadline.hasPassed() ? then.version() : Long.MAX_VALUE, done);
-    }
+    catalog.propose(
+        new Change.ByCaller(caller, call.flatMap(it -> it.preconditionOf(change)), change),
+        outcome -> {
+          call.ifPresent(it -> it.noteOutcome(change, outcome));
+          done.accept(outcome);
+        });
   }
 
   @Override

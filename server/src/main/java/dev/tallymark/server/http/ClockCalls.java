@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.depot.Entry;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -17,7 +18,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and changes how a depot closes: by the wall clock, or only when it is told to. */
 record ClockCalls(
-    Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies, boolean listedAsManual) {
+    String depot,
+    Genesis genesis,
+    Supervisor<Depot> supervisor,
+    Bodies bodies,
+    boolean listedAsManual) {
   /** Ends the name of a note by which a source says that it closes the depot. */
   private static final String CLOSES = "//closes";
 
@@ -33,13 +38,13 @@ record ClockCalls(
   }
 
   /** Gives the schema with the clock of this depot, which may differ from the fleet's. */
-  void schema(Exchange exchange, String depot) {
+  void schema(Exchange exchange) {
     // With `confirm`, the schema is known to be the newest. It is off because the call then fails
     // while the depot cannot reach the catalog. Turn it on before leaving out a column that the
     // schema seems to lack. The gain was not measured. See
     // journal/d4-ingest-dropped-a-new-column.md.
     if (exchange.query("confirm").filter("true"::equals).isEmpty()) {
-      exchange.reply(200, knownSchema(exchange, depot));
+      exchange.reply(200, knownSchema(exchange));
       return;
     }
     exchange.<Boolean>hold(
@@ -49,11 +54,11 @@ record ClockCalls(
             throw Problem.unavailable(
                 "it cannot reach the catalog to ask whether the schema has grown");
           }
-          exchange.reply(200, knownSchema(exchange, depot).put("confirmed", true));
+          exchange.reply(200, knownSchema(exchange).put("confirmed", true));
         });
   }
 
-  private ObjectNode knownSchema(Exchange exchange, String depot) {
+  private ObjectNode knownSchema(Exchange exchange) {
     OptionalLong allowance =
         supervisor.running().isEmpty()
             ? genesis.closeAllowanceMillis()
@@ -94,27 +99,48 @@ record ClockCalls(
           "This depot is listed in config/manual-depots.txt, so its clients close it, and its clock would overtake them. Nothing was changed. To change that, take it off the list, restart its nodes, and ask again.");
     }
     var session = new Session<>(exchange, supervisor);
-    Runnable change =
-        () ->
-            session.<Depot.Reply>await(
-                (machines, done) -> machines.role().setClock(allowance, done),
-                reply -> reply(exchange, reply));
-    if (allowance.isEmpty()) {
-      change.run();
-      return;
-    }
+    Optional<IfMatch> ifMatch = IfMatch.of(exchange).filter(header -> !header.matchesAny());
     session.<Depot.Reply>await(
         (machines, done) -> machines.role().readClock(done),
         reply -> {
           if (!(reply instanceof Depot.ClockState(var setting, _))) {
             throw DepotCalls.problem(reply);
           }
-          if (setting.allowanceMillis().isPresent()) {
+          var next = new Entry.ClockSetting(setting.revision() + 1, allowance);
+          Runnable change = () -> change(session, next, ifMatch.isPresent());
+          if (ifMatch.isPresent() && !ifMatch.get().tags().contains(tagOf(setting))) {
+            replyIfInForce(exchange, allowance, reply);
+          } else if (allowance.isEmpty() || setting.allowanceMillis().isPresent()) {
             change.run();
           } else {
             unlessASourceCloses(session, change);
           }
         });
+  }
+
+  private void change(Session<Depot> session, Entry.ClockSetting next, boolean conditional) {
+    Exchange exchange = session.exchange();
+    if (conditional) {
+      session.<Depot.Reply>await(
+          (machines, done) -> machines.role().compareAndSetClock(next, done),
+          reply -> replyIfInForce(exchange, next.allowanceMillis(), reply));
+    } else {
+      session.<Depot.Reply>await(
+          (machines, done) -> machines.role().setClock(next.allowanceMillis(), done),
+          reply -> reply(exchange, reply));
+    }
+  }
+
+  private void replyIfInForce(Exchange exchange, OptionalLong wanted, Depot.Reply reply) {
+    if (reply instanceof Depot.ClockState(var setting, _)
+        && !setting.allowanceMillis().equals(wanted)) {
+      throw IfMatch.failed(tagOf(setting));
+    }
+    reply(exchange, reply);
+  }
+
+  private String tagOf(Entry.ClockSetting setting) {
+    return setting.revision() + "-" + depot;
   }
 
   private static void unlessASourceCloses(Session<Depot> session, Runnable then) {
@@ -156,13 +182,14 @@ record ClockCalls(
     };
   }
 
-  private static void reply(Exchange exchange, Depot.Reply reply) {
+  private void reply(Exchange exchange, Depot.Reply reply) {
     if (!(reply instanceof Depot.ClockState(var setting, long now))) {
       throw DepotCalls.problem(reply);
     }
     OptionalLong allowance = setting.allowanceMillis();
     ObjectNode json = Json.object().put("mode", allowance.isPresent() ? "wall" : "manual");
     allowance.ifPresent(millis -> json.put("allowance_ms", millis));
+    exchange.response().putHeader(IfMatch.ETAG, IfMatch.quoted(tagOf(setting)));
     exchange.reply(200, json.put("now", now));
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Resource;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.wire.Loop;
 import io.vertx.core.Future;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,7 @@ public final class Exchange {
   private boolean finished;
   private boolean midLine;
   private Identities.@Nullable Identity identity;
+  private @Nullable ConditionalCall conditional;
   private int holds;
   private long heldNanos;
   private @Nullable ObjectNode remarks;
@@ -75,6 +79,27 @@ public final class Exchange {
   void admit(Identities.Identity known) {
     identity = known;
     RequestGuard.admit(request().connection(), known.bearer().name());
+  }
+
+  /** Makes this a call on a resource of the catalog. */
+  void concern(Resource resource, Supplier<Fleet> fleet) {
+    var call = new ConditionalCall(this, resource, fleet);
+    conditional = call;
+    context.addHeadersEndHandler(
+        _ -> {
+          if (response().getStatusCode() / 100 == 2) {
+            call.tagReply();
+          }
+        });
+  }
+
+  /** Only for one of the {@link ResourceRoutes}. */
+  ConditionalCall conditional() {
+    return requireNonNull(conditional);
+  }
+
+  Optional<ConditionalCall> ifConditional() {
+    return Optional.ofNullable(conditional);
   }
 
   /** Who is calling, once the gate has let them in. */
@@ -189,7 +214,7 @@ public final class Exchange {
     try {
       step.run();
     } catch (Problem problem) {
-      refuse(problem);
+      refuse(conditional == null ? problem : conditional.explain(problem));
     } catch (RuntimeException bug) {
       LOG.error("{} {} failed", request().method(), request().path(), bug);
       refuse(new Problem(500, "This is a defect in Tallymark. The node's log has the details."));

@@ -10,11 +10,13 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.EntityTags;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.Resource;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -126,7 +128,12 @@ final class ProgramCalls {
 
   /** The program that the path names, as it is now. */
   static void findCurrent(Session<Tally> session, Consumer<Deployment> then) {
-    current(session, () -> then.accept(named(session).orElseThrow(() -> noSuchProgram(session))));
+    current(
+        session,
+        () -> {
+          session.exchange().ifConditional().ifPresent(ConditionalCall::tagReply);
+          then.accept(named(session).orElseThrow(() -> noSuchProgram(session)));
+        });
   }
 
   private static Problem mayBeOld() {
@@ -388,6 +395,7 @@ final class ProgramCalls {
                     + program.name()
                     + "` holds this program with another `local_work`. Delete it first.");
           }
+          exchange.conditional().tagReply();
           exchange.response().putHeader("Location", "/v1/programs/" + program.name());
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
@@ -445,6 +453,7 @@ final class ProgramCalls {
    * several versions, so a fresh analysis of the source need not show them.
    */
   void replyWithPlans(Exchange exchange, int status, Deployment program, ObjectNode body) {
+    exchange.conditional().tagReply();
     examiner.describe(
         exchange.bearer().name(),
         program.runs().toList(),
@@ -469,10 +478,17 @@ final class ProgramCalls {
 
   void get(Exchange exchange) {
     Session<Tally> session = managing(exchange, supervisor);
+    // A client reads the tag before each change, and that must not cost a compilation.
+    if (exchange.query("brief").filter("true"::equals).isPresent()) {
+      findCurrent(session, program -> exchange.reply(200, summary(session, program)));
+      return;
+    }
     findWithUsage(
         session,
         (program, usage) -> {
           ObjectNode body = summary(session, program).put("source", program.source());
+          // The program may have changed while its meters were read.
+          body.put("etag", exchange.response().headers().get(IfMatch.ETAG));
           body.put("quotas", program.quotas()).setAll(UsageJson.of(usage));
           replyWithAnalysis(exchange, program, body);
         });
@@ -489,25 +505,42 @@ final class ProgramCalls {
 
   void delete(Exchange exchange) {
     Session<Tally> session = managing(exchange, supervisor);
-    findConfirmed(
+    confirmed(
         session,
-        program -> {
-          requireAuthor(exchange, program);
-          if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
-            throw new Problem(
-                403, "`" + program.name() + "` is critical, so only the admin may delete it.");
+        () -> {
+          if (named(session).orElse(null) instanceof Deployment program) {
+            delete(session, program);
+          } else if (exchange.conditional().meansARemovedProgram(exchange.path("name"))) {
+            replyDeleted(exchange);
+          } else {
+            throw noSuchProgram(session);
           }
-          session.<Catalog.Outcome>await(
-              (machines, done) ->
-                  machines.catalog().propose(new Change.RemoveProgram(program.origin()), done),
-              outcome -> {
-                if (outcome == Catalog.Outcome.UNKNOWN) {
-                  throw Problem.noQuorum();
-                }
-                exchange.response().setStatusCode(204);
-                exchange.end();
-              });
         });
+  }
+
+  private static void delete(Session<Tally> session, Deployment program) {
+    Exchange exchange = session.exchange();
+    requireAuthor(exchange, program);
+    if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+      throw new Problem(
+          403, "`" + program.name() + "` is critical, so only the admin may delete it.");
+    }
+    exchange.conditional().requireTagIfNameIsReused(program);
+    session.<Catalog.Outcome>await(
+        (machines, done) ->
+            machines.catalog().propose(new Change.RemoveProgram(program.origin()), done),
+        outcome -> {
+          switch (outcome) {
+            case CHANGED, ALREADY_SO -> replyDeleted(exchange);
+            case REFUSED -> throw new Problem(409, "The catalog has refused to remove it.");
+            case UNKNOWN -> throw Problem.noQuorum();
+          }
+        });
+  }
+
+  private static void replyDeleted(Exchange exchange) {
+    exchange.response().setStatusCode(204);
+    exchange.end();
   }
 
   static void requireAuthor(Exchange exchange, Deployment program) {
@@ -600,6 +633,8 @@ final class ProgramCalls {
     json.put("author", program.author()).put("priority", program.priority().word());
     json.put("local_work", program.options().localWork().word());
     json.put("version", program.tenure().version());
+    var tags = new EntityTags(session.ask(machines -> machines.catalog().current()));
+    json.put("etag", IfMatch.quoted(tags.of(Resource.program(program.name()))));
     session
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));

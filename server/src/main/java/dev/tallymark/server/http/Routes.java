@@ -2,6 +2,8 @@ package dev.tallymark.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Resource;
 import dev.tallymark.server.Halt;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Loop;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP server's paths and methods. Whatever goes wrong, the reply is a {@link Problem}. */
@@ -31,6 +34,7 @@ public final class Routes {
       new ReplyMemory(Runtime.getRuntime().maxMemory() / 8, () -> System.nanoTime() / 1_000_000);
   private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
 
+  private Optional<Supplier<Fleet>> catalog = Optional.empty();
   private @Nullable HttpServer server;
 
   public Routes(Loop loop) {
@@ -40,6 +44,11 @@ public final class Routes {
 
   public void add(String method, String path, Consumer<Exchange> handler) {
     paths.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, handler);
+  }
+
+  /** Makes each call on one of the {@link ResourceRoutes} a {@link ConditionalCall}. */
+  void serveResourcesOf(Supplier<Fleet> fleet) {
+    catalog = Optional.of(fleet);
   }
 
   Traffic traffic() {
@@ -89,7 +98,14 @@ public final class Routes {
           new Problem(405, "This path takes " + allowed + ".").header("Allow", allowed));
     } else {
       traffic.count(exchange);
-      exchange.step(() -> handler.accept(exchange));
+      exchange.step(
+          () -> {
+            if (catalog.isPresent()
+                && ResourceRoutes.of(exchange).orElse(null) instanceof Resource resource) {
+              exchange.concern(resource, catalog.get());
+            }
+            handler.accept(exchange);
+          });
     }
   }
 

@@ -72,6 +72,7 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
           if (next.equals(before)) {
             reply(session);
           } else {
+            session.exchange().conditional().requireCurrent();
             checkDepots(session, next, () -> compare(session, source, tries - 1));
           }
         });

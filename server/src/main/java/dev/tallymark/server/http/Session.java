@@ -3,13 +3,11 @@ package dev.tallymark.server.http;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.server.host.Life;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.Supervisor;
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +26,6 @@ final class Session<R> {
   private final Exchange exchange;
   private final Supervisor<R> supervisor;
   private final Life life;
-  private final Machines<R> own;
   private final Machines<R> machines;
 
   /** If the machines are dropped before the exchange is finished, it is refused or broken off. */
@@ -37,30 +34,20 @@ final class Session<R> {
     this.supervisor = supervisor;
     var running = supervisor.running().orElseThrow(this::gone);
     life = running.life();
-    own = running.machines();
-    machines = asCaller(Optional.empty());
+    machines = asCaller(running.machines());
     exchange.whenFinished(life.whenEnded(() -> exchange.later(() -> exchange.refuse(cutShort()))));
-    if (own.role() instanceof Depot && exchange.heldMillis() > BRIEF_MILLIS) {
+    if (machines.role() instanceof Depot && exchange.heldMillis() > BRIEF_MILLIS) {
       exchange.deadline(
           Math.max(BRIEF_MILLIS, DEPOT_DEADLINE_MILLIS - exchange.heldMillis()), this::giveUp);
     }
   }
 
-  private Machines<R> asCaller(Optional<CallerCatalog.InTime> inTime) {
+  private Machines<R> asCaller(Machines<R> own) {
     return exchange
         .caller()
-        .map(caller -> new Machines<>(new CallerCatalog(own.catalog(), caller, inTime), own.role()))
+        .map(caller -> new CallerCatalog(own.catalog(), caller, exchange.ifConditional()))
+        .map(catalog -> new Machines<>(catalog, own.role()))
         .orElse(own);
-  }
-
-  /** Throws if the caller has given a deadline, and that has passed. */
-  private Machines<R> inTime() {
-    if (!(CallDeadline.of(exchange).orElse(null) instanceof CallDeadline deadline)) {
-      return machines;
-    }
-    Fleet fleet = ask(it -> it.catalog().current());
-    deadline.require();
-    return asCaller(Optional.of(new CallerCatalog.InTime(deadline, fleet)));
   }
 
   /** The depot's own deadline knows nothing of the time that the call has waited before. */
@@ -86,8 +73,7 @@ final class Session<R> {
   /** For a call that answers through a callback. */
   <T> void await(BiConsumer<Machines<R>, Consumer<T>> call, Consumer<T> then) {
     exchange.requireValidToken();
-    Machines<R> timed = inTime();
-    life.enter(() -> call.accept(timed, answer -> exchange.later(() -> pass(answer, then))));
+    life.enter(() -> call.accept(machines, answer -> exchange.later(() -> pass(answer, then))));
   }
 
   /** The catalog's refusal may be because of the token, and then the reply is 401. */

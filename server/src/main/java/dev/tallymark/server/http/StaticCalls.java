@@ -57,6 +57,9 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
     var request =
         new NewTable(rows, from, exchange.bearer().name(), System.currentTimeMillis(), wallClock);
+    if (!(request.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done)) {
+      exchange.conditional().requireCurrent();
+    }
     session.<ReplaceOutcome>await(
         (machines, done) ->
             machines.role().replacements().replace(machines.catalog(), request, done),

@@ -158,6 +158,10 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     // journal/w3-rows-were-given-up-after-eight-versions.md.
     boolean handover = flag(exchange, "handover", true);
     boolean same = source.equals(program.source());
+    exchange.conditional().requireTagIfNameIsReused(program);
+    if (!same) {
+      exchange.conditional().requireCurrent();
+    }
     boolean forced = ProgramCalls.isForced(exchange);
     FleetProfile fleet =
         same ? FleetProfile.UNKNOWN : session.ask(it -> it.role().profile(program.priority()));

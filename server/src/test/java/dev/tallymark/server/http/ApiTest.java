@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.Recount;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
@@ -127,6 +128,11 @@ class ApiTest {
     @Override
     public void readClock(Consumer<Reply> done) {
       done.accept(new Overloaded());
+    }
+
+    @Override
+    public void compareAndSetClock(Entry.ClockSetting next, Consumer<Reply> done) {
+      setClock(next.allowanceMillis(), done);
     }
 
     @Override
