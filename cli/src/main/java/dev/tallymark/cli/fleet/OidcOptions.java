@@ -1,7 +1,6 @@
 package dev.tallymark.cli.fleet;
 
 import dev.tallymark.server.access.Provider;
-import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
 import java.net.URI;
@@ -37,18 +36,16 @@ final class OidcOptions {
     if (issuer == null) {
       return;
     }
-    if (!Provider.isSafe(issuer)) {
-      throw new BadConfig("--oidc-issuer must be an https address.");
-    }
     FleetDir.writeJson(
         dir.providerFile(),
         new Provider(
-            issuer,
-            audience,
-            Optional.empty(),
-            "sub",
-            rolesClaim,
-            "tallymark-analyst",
-            "tallymark-admin"));
+                issuer,
+                audience,
+                Optional.empty(),
+                "sub",
+                rolesClaim,
+                "tallymark-analyst",
+                "tallymark-admin")
+            .checked());
   }
 }

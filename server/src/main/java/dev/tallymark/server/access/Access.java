@@ -12,7 +12,8 @@ public record Access(Optional<SignIn> signIn, AuditLog audit) {
   public static Access of(FleetDir dir, Endpoint node) throws IOException {
     return new Access(
         node.depot().isEmpty() && Files.exists(dir.providerFile())
-            ? Optional.of(new OidcSignIn(FleetDir.read(dir.providerFile(), Provider.class)))
+            ? Optional.of(
+                new OidcSignIn(FleetDir.read(dir.providerFile(), Provider.class).checked()))
             : Optional.empty(),
         new AuditLog(dir.auditLog(node.name())));
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.access;
 
+import dev.tallymark.server.config.BadConfig;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +10,8 @@ import java.util.Optional;
  *
  * @param keys where its JSON Web Key Set is. If empty, its discovery document says.
  * @param nameClaim names the person, who owns programs. It must be one that they cannot choose.
- * @param rolesClaim holds a role or a list of them. Dots lead into nested objects.
+ * @param rolesClaim holds a role or a list of them. In either claim, a dot is part of its name or
+ *     leads into a nested object.
  */
 public record Provider(
     URI issuer,
@@ -19,10 +21,20 @@ public record Provider(
     String rolesClaim,
     String analystRole,
     String adminRole) {
-  /** Keys that came in the clear could be anybody's. */
-  public static boolean isSafe(URI address) {
-    return "https".equals(address.getScheme())
-        || ("http".equals(address.getScheme())
-            && List.of("localhost", "127.0.0.1").contains(String.valueOf(address.getHost())));
+  /** Throws if it has an address that must not be used. The message does not quote that. */
+  public Provider checked() {
+    if (!isSafe(issuer) || !keys.stream().allMatch(Provider::isSafe)) {
+      throw new BadConfig(
+          "The OIDC issuer, and any address of its keys, must be an https address with no user or password in it.");
+    }
+    return this;
+  }
+
+  /** Keys that came in the clear could be anybody's, and a stranger's 503 may quote the address. */
+  static boolean isSafe(URI address) {
+    boolean local =
+        List.of("localhost", "127.0.0.1", "[::1]").contains(String.valueOf(address.getHost()));
+    return !String.valueOf(address.getRawAuthority()).contains("@")
+        && ("https".equals(address.getScheme()) || ("http".equals(address.getScheme()) && local));
   }
 }

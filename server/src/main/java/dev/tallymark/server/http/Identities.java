@@ -47,6 +47,7 @@ final class Identities {
   }
 
   private static final String SCHEME = "Bearer ";
+  private static final String CHALLENGE = "WWW-Authenticate";
   private static final int MAX_INVALID_KEPT = 256;
 
   private final Supervisor<?> supervisor;
@@ -64,7 +65,8 @@ final class Identities {
 
   /** Calls back, or else refuses the exchange. {@code advice} says which token it takes. */
   void identify(Exchange exchange, String advice, Consumer<Identity> then) {
-    String token = token(exchange).orElseThrow(() -> invalid(advice));
+    String token =
+        token(exchange).orElseThrow(() -> new Problem(401, advice).header(CHALLENGE, "Bearer"));
     // Our own tokens have no dots, and a provider's have two.
     if (token.contains(".")) {
       SignIn provider = signIn.orElseThrow(() -> invalid(advice));
@@ -123,7 +125,8 @@ final class Identities {
     return switch (verdict) {
       case SignIn.Known(Bearer bearer) -> bearer;
       case SignIn.Rejected(String why) -> throw invalid("Sign in again. The token fails: " + why);
-      case SignIn.NoRole(String advice) -> throw new Problem(403, advice);
+      case SignIn.NoRole(String advice) ->
+          throw new Problem(403, advice).header(CHALLENGE, "Bearer error=\"insufficient_scope\"");
       case SignIn.Unavailable(String why) -> throw Problem.unavailable(why);
     };
   }
@@ -136,6 +139,6 @@ final class Identities {
   }
 
   private static Problem invalid(String detail) {
-    return new Problem(401, detail).header("WWW-Authenticate", "Bearer");
+    return new Problem(401, detail).header(CHALLENGE, "Bearer error=\"invalid_token\"");
   }
 }
