@@ -28,6 +28,7 @@
     <module>oracle</module>
     <module>simulator</module>
     <module>bench</module>
+    <module>workbench</module>
     <module>fuzz</module>
     <module>cli</module>
   </modules>
@@ -39,6 +40,10 @@
     <slf4j.version>2.0.20</slf4j.version>
     <vertx.version>5.2.3</vertx.version>
     <test.jvm>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm>
+    <!-- bin/test sets these, to run the simulator's tests beside the others and not before them. -->
+    <skipTests>false</skipTests>
+    <skip.units>${skipTests}</skip.units>
+    <skip.simulator>${skipTests}</skip.simulator>
   </properties>
 
   <dependencyManagement>
@@ -188,6 +193,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>${test.jvm}</argLine>
+            <skipTests>${skip.units}</skipTests>
             <!-- BuildScriptsTest fails if a class has tests and its name is not among these. -->
             <includes>
               <include>**/*Test.java</include>
@@ -264,7 +270,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.tallymark -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:UnannotatedSubPackages=dev.tallymark.language.grammar -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,org.junit.jupiter.api.io.TempDir</arg>
+                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.tallymark -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:UnannotatedSubPackages=dev.tallymark.language.grammar -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,org.junit.jupiter.api.io.TempDir</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

@@ -24,13 +24,15 @@
     </dependency>
     <dependency>
       <groupId>dev.tallymark</groupId>
-      <artifactId>tallymark-bench</artifactId>
+      <artifactId>tallymark-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- Loaded by name, and left out of a release. -->
       <groupId>dev.tallymark</groupId>
-      <artifactId>tallymark-simulator</artifactId>
+      <artifactId>tallymark-workbench</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

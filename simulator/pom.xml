@@ -44,6 +44,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <skipTests>${skip.simulator}</skipTests>
           <!-- The seeds, the mutants and the squeezes take minutes each: side by side on a large machine. -->
           <forkCount>0.125C</forkCount>
           <!-- Escape analysis is off because the compiler of JDK 25.0.3 can crash after it

@@ -47,6 +47,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -102,8 +103,8 @@ import picocli.CommandLine.Model.CommandSpec;
       ConnectCommand.class,
       ProxyCommand.class
     })
-public final class Tallymark {
-  /** The commands that need the benchmark or the simulator. A release leaves their classes out. */
+public final class Tallymark implements ToIntFunction<String[]> {
+  /** The commands that need the benchmark or the simulator. A release does not have them. */
   private static final List<String> LABORATORY =
       List.of(
           "demo.DemoCommand",
@@ -128,6 +129,12 @@ public final class Tallymark {
     int status = commandLine(arguments).setOut(out).execute(arguments);
     out.flush();
     System.exit(output.exitCode(status, System.err));
+  }
+
+  /** Runs a command in this process. The laboratory's commands start their fleets so. */
+  @Override
+  public int applyAsInt(String[] arguments) {
+    return commandLine(arguments).execute(arguments);
   }
 
   /** Ready to execute these arguments. */
@@ -162,8 +169,7 @@ public final class Tallymark {
   }
 
   private static Stream<Class<?>> laboratory() {
-    return LABORATORY.stream()
-        .flatMap(name -> load(Tallymark.class.getPackageName() + "." + name).stream());
+    return LABORATORY.stream().flatMap(name -> load("dev.tallymark.workbench." + name).stream());
   }
 
   private static Optional<Class<?>> load(String name) {
@@ -186,7 +192,7 @@ public final class Tallymark {
         .map(
             type -> {
               var root =
-                  CommandSpec.create()
+                  CommandSpec.wrapWithoutInspection(new Tallymark())
                       .name(whole.name())
                       .scopeType(whole.scope())
                       .version(whole.version());

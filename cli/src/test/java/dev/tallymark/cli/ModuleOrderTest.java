@@ -21,7 +21,7 @@ class ModuleOrderTest {
           List.of("node"),
           List.of("depot", "tally", "catalog", "fakes"),
           List.of("server", "simulator", "bench"),
-          List.of("proxy"),
+          List.of("proxy", "workbench"),
           List.of("cli"));
 
   private static final JavaClasses CODE =
@@ -49,6 +49,18 @@ class ModuleOrderTest {
             .check(CODE);
       }
     }
+  }
+
+  @Test
+  void theProductDoesNotUseTheLaboratory() {
+    String[] laboratory = packages(Stream.of("fakes", "oracle", "simulator", "bench", "workbench"));
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(laboratory)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(laboratory)
+        .check(CODE);
   }
 
   @Test

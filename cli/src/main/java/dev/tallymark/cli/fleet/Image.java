@@ -43,7 +43,7 @@ record Image(Path directory) {
   private static final Pattern UNUSED =
       Pattern.compile(
           "(duckdb|picocli|org.eclipse.lsp4j|gson|commons-(csv|io|codec)|"
-              + "bc(pkix|prov|util)|tallymark-(bench|client|oracle|simulator|fakes)).*");
+              + "bc(pkix|prov|util)|tallymark-(workbench|bench|client|oracle|simulator|fakes)).*");
 
   static Image install(FleetDir dir) throws IOException, InterruptedException {
     Path build = buildDirectory();

@@ -1,2 +1,0 @@
-/** The demo: a small fleet, four days, and one depot cut off. */
-package dev.tallymark.cli.demo;

@@ -1,2 +1,0 @@
-/** Measures what one depot's feed costs, in one process. */
-package dev.tallymark.cli.feed;

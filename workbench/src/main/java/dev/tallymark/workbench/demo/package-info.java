@@ -1,0 +1,2 @@
+/** The demo: a small fleet, four days, and one depot cut off. */
+package dev.tallymark.workbench.demo;
