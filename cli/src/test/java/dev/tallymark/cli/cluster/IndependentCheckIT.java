@@ -3,7 +3,9 @@ package dev.tallymark.cli.cluster;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The scenarios of {@code checks/run.py} that place their facts by hand and measure no time. */
+/**
+ * The scenarios of {@code checks/run.py} that have their facts at fixed times and measure no time.
+ */
 class IndependentCheckIT {
   @ParameterizedTest
   @ValueSource(strings = {"interface", "splits"})
