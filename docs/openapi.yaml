@@ -116,6 +116,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: late, in: query, description: 'Puts late facts into {stream}_late instead of refusing them.', schema: {enum: [keep]}}
+        - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
       requestBody:
         required: true
         content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
@@ -126,6 +127,7 @@ paths:
         '400': {$ref: '#/components/responses/Problem', description: 'That `line` is malformed.'}
         '403': {$ref: '#/components/responses/Problem', description: 'That `line` is another depot''s.'}
         '409': {$ref: '#/components/responses/Problem', description: 'The lines in `late` are late.'}
+        '412': {$ref: '#/components/responses/Problem', description: 'The depot lacks the offsets in `after`.'}
         '413': {$ref: '#/components/responses/Problem', description: 'The body is over 16 MiB.'}
         default: {$ref: '#/components/responses/Problem'}
     get:
@@ -154,6 +156,7 @@ paths:
           description: 'The promise is durable on both members.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Closed'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'It is malformed, or in the future of a wall clock.'}
+        '412': {$ref: '#/components/responses/Problem', description: 'The depot lacks the offsets in `after`.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/disclosures:
     get:
@@ -209,7 +212,7 @@ paths:
     put:
       operationId: noteSource
       tags: [depot]
-      summary: 'Note the id of the topic that a source reads'
+      summary: 'Set a source''s note, or its offsets'
       description: Takes this depot's token.
       requestBody:
         required: true
@@ -217,11 +220,13 @@ paths:
           application/json:
             schema:
               type: object
-              required: [source, id]
-              properties: {source: {type: string}, id: {type: string}}
+              properties:
+                source: {type: string}
+                id: {type: string, description: 'The note of that `source`. An empty one removes it.'}
+                offsets: {type: object, description: 'As Offsets, where a null removes its partition.'}
       responses:
         '200':
-          description: 'The id is durable on both members.'
+          description: 'The change is durable on both members.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Sources'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/counts/{stream}:
@@ -1479,9 +1484,22 @@ components:
     Sources:
       type: object
       additionalProperties: false
-      required: [ids]
+      required: [ids, offsets]
       properties:
         ids: {type: object, additionalProperties: {type: string}}
+        offsets: {$ref: '#/components/schemas/Offsets'}
+    Offsets:
+      type: object
+      description: 'By partition, such as GROUP/TOPIC/0.'
+      additionalProperties:
+        type: object
+        additionalProperties: false
+        required: [topic_id, offset]
+        properties:
+          topic_id: {type: string}
+          epoch: {type: integer, format: int64, description: 'Of the leader that wrote the record before the offset, or -1.'}
+          offset: {type: integer, format: int64, description: 'Of the next record to read.'}
+          mark: {$ref: '#/components/schemas/Time'}
     ClockSetting:
       type: object
       required: [mode]
@@ -1508,6 +1526,7 @@ components:
       properties:
         through: {$ref: '#/components/schemas/TimeIn'}
         streams: {type: array, items: {type: string}}
+        after: {$ref: '#/components/schemas/Offsets'}
         ahead: {type: boolean, description: 'Allows a time in the future. It takes the admin''s token.'}
     Held:
       type: object

@@ -107,15 +107,9 @@ public final class DepotClient {
     return nodes.call("GET", "/v1/clock", "");
   }
 
-  /** The id of the topic that a source last noted: {@code GET /v1/sources}. */
-  public Optional<String> sourceId(String source) throws IOException, InterruptedException {
-    return nodes.call("GET", "/v1/sources", "").path("ids").path(source).stringValueOpt();
-  }
-
-  /** Has the depot keep the id of the topic that a source reads: {@code PUT /v1/sources}. */
-  public void noteSource(String source, String id) throws IOException, InterruptedException {
-    var body = JsonMapper.shared().createObjectNode().put("source", source).put("id", id);
-    nodes.call("PUT", "/v1/sources", body.toString());
+  /** For facts that come from a log with offsets. */
+  public SourceClient source() {
+    return new SourceClient(nodes);
   }
 
   /** The schema as each node has it, after one try at each. One that does not reply is left out. */

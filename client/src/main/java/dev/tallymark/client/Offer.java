@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
 /** Finds each fact's fate, though a depot takes a batch whole and names only its first bad line. */
@@ -66,37 +68,31 @@ final class Offer {
           .path("late")
           .forEach(line -> fates[batch.get(line.intValue())] = new Fate.KeptLate());
     } catch (Refused e) {
-      JsonNode problem = e.problem();
-      if (problem.has("line")) {
-        int line = problem.get("line").intValue();
-        // The line's number means nothing to the caller.
-        fates[batch.get(line)] =
-            new Fate.Rejected(
-                problem
-                    .path("detail")
-                    .asString()
-                    .replaceFirst("^Line .*?\\)", "It")
-                    .replace(" Nothing was stored.", ""));
-        batches.push(batch.subList(line + 1, batch.size()));
-        batches.push(batch.subList(0, line));
-      } else if (e.status() == 409 && !problem.path("late").isEmpty()) {
-        problem
-            .get("late")
-            .forEach(
-                line ->
-                    fates[batch.get(line.intValue())] = new Fate.Rejected("Its time is closed."));
-        batches.push(batch);
-      } else if (!problem.path("far_ahead").isEmpty()) {
-        problem
-            .get("far_ahead")
-            .forEach(
-                line ->
-                    fates[batch.get(line.intValue())] =
-                        new Fate.Rejected("Its time is too far ahead."));
-        batches.push(batch);
-      } else {
-        throw e;
-      }
+      SortedMap<Integer, String> reasons = reasonsByLine(e);
+      reasons.forEach((line, why) -> fates[batch.get(line)] = new Fate.Rejected(why));
+      batches.push(batch.subList(reasons.firstKey(), batch.size()));
+      batches.push(batch.subList(0, reasons.firstKey()));
     }
+  }
+
+  /** Throws the refusal again if it blames no line. */
+  static SortedMap<Integer, String> reasonsByLine(Refused refusal) throws Refused {
+    JsonNode problem = refusal.problem();
+    var reasons = new TreeMap<Integer, String>();
+    if (problem.has("line")) {
+      // The line's number means nothing to the caller.
+      String detail = problem.path("detail").asString().replaceFirst("^Line .*?\\)", "It");
+      reasons.put(problem.get("line").intValue(), detail.replace(" Nothing was stored.", ""));
+    }
+    String whyLate =
+        problem.has("expired_through") ? "It is older than the retention." : "Its time is closed.";
+    problem.path("late").forEach(line -> reasons.put(line.intValue(), whyLate));
+    problem
+        .path("far_ahead")
+        .forEach(line -> reasons.put(line.intValue(), "Its time is too far ahead."));
+    if (reasons.isEmpty()) {
+      throw refusal;
+    }
+    return reasons;
   }
 }

@@ -1,157 +1,188 @@
 package dev.tallymark.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Refused;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.time.Duration;
+import dev.tallymark.client.SourceClient;
+import dev.tallymark.client.SourceClient.Offset;
+import dev.tallymark.client.SourceClient.Outcome;
+import dev.tallymark.connect.RecordReader.Bad;
+import dev.tallymark.connect.RecordReader.Fact;
+import dev.tallymark.connect.RecordReader.Mark;
+import dev.tallymark.connect.RecordReader.Read;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.apache.kafka.common.TopicPartition;
 
 /**
- * Gives records to the depot. Each ends up there or among the rejects, or else the source stops.
+ * Gives records to the depot, together with the offsets after them. An offset passes a record only
+ * if that is then in the depot or among the rejects. Otherwise the source stops.
  */
 final class Delivery {
-  @FunctionalInterface
-  interface Call<T> {
-    T make() throws IOException, InterruptedException;
-  }
+  /** Even at three bytes for each character, this is far below what a depot takes in a call. */
+  private static final int MAX_CALL_CHARS = 2 << 20;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
-
-  private static final Duration MAX_AHEAD = Duration.ofDays(1);
-
-  private final DepotClient depot;
+  private final SourceClient depot;
+  private final SourceProgress progress;
   private final DepotClient.Late policy;
   private final Optional<Outlet> rejects;
-  private final Predicate<ConsumerRecord<?, ?>> isReadAgain;
-
-  /** The rejects since the last commit, to which the source goes back if the depot is away. */
-  private final Set<String> setAside = new HashSet<>();
-
-  private long passedOver;
-  private long latestMark = Long.MIN_VALUE;
   private long stored;
   private long late;
   private long rejected;
 
   Delivery(
-      DepotClient depot,
+      SourceClient depot,
+      SourceProgress progress,
       DepotClient.Late policy,
-      Optional<Outlet> rejects,
-      Predicate<ConsumerRecord<?, ?>> isReadAgain) {
-    this.isReadAgain = isReadAgain;
+      Optional<Outlet> rejects) {
     this.depot = depot;
+    this.progress = progress;
     this.policy = policy;
     this.rejects = rejects;
   }
 
   /** Returns when all are durable in the one place or the other. */
-  void deliver(String stream, List<ConsumerRecord<byte[], byte[]>> records)
-      throws InterruptedException {
-    var sent = new ArrayList<ConsumerRecord<byte[], byte[]>>();
-    var facts = new ArrayList<String>();
-    for (var record : records) {
-      try {
-        byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
-        facts.add(UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString());
-        sent.add(record);
-      } catch (CharacterCodingException _) {
-        reject(record, "It is not valid UTF-8.");
+  void deliver(String stream, List<Read> records) throws InterruptedException {
+    var reasons = new TreeMap<Integer, String>();
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).content() instanceof Bad(String why)) {
+        reasons.put(i, why);
       }
     }
-    List<DepotClient.Fate> fates = insist(() -> depot.offer(stream, facts, policy));
-    for (int i = 0; i < sent.size(); i++) {
-      switch (fates.get(i)) {
-        case DepotClient.Fate.Stored _ -> stored++;
-        case DepotClient.Fate.KeptLate _ -> late++;
-        case DepotClient.Fate.Rejected(String why) -> reject(sent.get(i), why);
-      }
-    }
-    rejects.ifPresent(Outlet::flush);
-  }
-
-  /** Safe once the next {@link #deliver} has returned. */
-  void reject(ConsumerRecord<byte[], byte[]> record, String why) {
-    String origin = record.topic() + "/" + record.partition() + "/" + record.offset();
-    if (isReadAgain.test(record)) {
-      // The earlier build has set it aside, or it was stored and has expired since.
-      if (passedOver++ == 0) {
-        LOG.warn("passing over {} and any like it that an earlier build had read: {}", origin, why);
-      }
-      return;
-    }
-    if (!setAside.add(origin + "/" + record.leaderEpoch())) {
-      return;
-    }
-    rejects
-        .orElseThrow(
-            () ->
-                new Stop(
-                    "The record "
-                        + origin
-                        + " was refused. "
-                        + why
-                        + " To set such records aside, give --rejects TOPIC."))
-        .send(record.key(), record.value(), "tallymark-origin", origin, "tallymark-reason", why);
-    rejected++;
-  }
-
-  /** The time of day at the depot's site. */
-  long depotTime() throws InterruptedException {
-    return insist(depot::clock).required("now").longValue();
+    var own = new ArrayList<>(records);
+    reject(stream, own, reasons);
+    store(stream, own);
   }
 
   /**
-   * Whether a mark is further ahead than the depot would close, so that its producer's clock is
-   * wrong.
+   * Tells the depot of offsets that pass no record, and has it check all that it has acknowledged.
+   * So even an idle source learns of a restore.
    */
-  boolean isFarAhead(long mark) throws InterruptedException {
-    if (mark > latestMark) {
-      boolean followsTimeOfDay =
-          insist(depot::schema).path("fleet_clock").asString("").equals("wall");
-      latestMark = followsTimeOfDay ? depotTime() + MAX_AHEAD.toMillis() : Long.MAX_VALUE;
-      return mark > latestMark;
-    }
-    return false;
+  void confirm(String stream, Map<TopicPartition, Offset> reached) throws InterruptedException {
+    Map<String, Offset> after = progress.reliedOn(progress.partitions());
+    var _ =
+        DepotRetries.get(
+            () -> depot.append(stream, List.of(), policy, after, progress.named(reached)));
+    reached.forEach((partition, offset) -> progress.advance(partition, offset, false));
   }
 
-  /** The source will not come back to the records so far, unless the depot loses them. */
-  void committed() {
-    setAside.clear();
-  }
-
-  static <T> T insist(Call<T> call) throws InterruptedException {
-    while (true) {
-      try {
-        return call.make();
-      } catch (Refused e) {
-        throw new Stop("The depot refused a call with " + e.getMessage());
-      } catch (IOException e) {
-        LOG.warn("still trying the depot: {}", e.getMessage());
+  /** The bad ones are among the rejects already. */
+  private void store(String stream, List<Read> records) throws InterruptedException {
+    while (!records.isEmpty()) {
+      var lines = new ArrayList<String>();
+      var positions = new ArrayList<Integer>();
+      var withFacts = new HashSet<TopicPartition>();
+      for (int i = 0; i < records.size(); i++) {
+        if (records.get(i).content() instanceof Fact(String line)) {
+          lines.add(line);
+          positions.add(i);
+          withFacts.add(partitionOf(records.get(i).record()));
+        }
+      }
+      Map<TopicPartition, Offset> reached = offsetsAfter(records);
+      Optional<Outcome> outcome = appendUnlessTooLarge(stream, lines, reached);
+      if (outcome.isEmpty()) {
+        store(stream, records.subList(0, records.size() / 2));
+        store(stream, records.subList(records.size() / 2, records.size()));
+        return;
+      }
+      switch (outcome.get()) {
+        case Outcome.Stored(List<Integer> keptLate) -> {
+          reached.forEach((it, offset) -> progress.advance(it, offset, withFacts.contains(it)));
+          stored += lines.size() - keptLate.size();
+          late += keptLate.size();
+          return;
+        }
+        case Outcome.Rejected(SortedMap<Integer, String> byLine) -> {
+          var reasons = new TreeMap<Integer, String>();
+          byLine.forEach((line, why) -> reasons.put(positions.get(line), why));
+          reject(stream, records, reasons);
+        }
       }
     }
+  }
+
+  private Optional<Outcome> appendUnlessTooLarge(
+      String stream, List<String> lines, Map<TopicPartition, Offset> reached)
+      throws InterruptedException {
+    if (lines.size() > 1 && lines.stream().mapToLong(String::length).sum() > MAX_CALL_CHARS) {
+      return Optional.empty();
+    }
+    Map<String, Offset> after = progress.reliedOn(reached.keySet());
+    return DepotRetries.get(
+        () -> {
+          try {
+            return Optional.of(depot.append(stream, lines, policy, after, progress.named(reached)));
+          } catch (Refused e) {
+            if (e.status() != 413 || lines.size() <= 1) {
+              throw e;
+            }
+            return Optional.empty();
+          }
+        });
+  }
+
+  private Map<TopicPartition, Offset> offsetsAfter(List<Read> records) {
+    var reached = new HashMap<TopicPartition, Offset>();
+    for (Read read : records) {
+      TopicPartition partition = partitionOf(read.record());
+      Offset before = reached.computeIfAbsent(partition, progress::of);
+      long mark = read.content() instanceof Mark(long through) ? through : Long.MIN_VALUE;
+      reached.put(
+          partition,
+          new Offset(
+              before.topicId(),
+              read.record().leaderEpoch().orElse(-1),
+              read.record().offset() + 1,
+              Math.max(before.mark(), mark)));
+    }
+    return reached;
+  }
+
+  /**
+   * Sets the records at some positions aside, durably. With no topic for that, it stores those
+   * before the first and stops, so that an operator who skips that one loses no other.
+   */
+  private void reject(String stream, List<Read> records, SortedMap<Integer, String> reasons)
+      throws InterruptedException {
+    if (reasons.isEmpty()) {
+      return;
+    }
+    if (rejects.isEmpty()) {
+      int first = reasons.firstKey();
+      store(stream, records.subList(0, first));
+      throw new Stop(
+          "The record %s was refused. %s To set such records aside, give --rejects TOPIC."
+              .formatted(originOf(records.get(first).record()), reasons.get(first)));
+    }
+    for (var reason : reasons.entrySet()) {
+      var record = records.get(reason.getKey()).record();
+      rejects
+          .get()
+          .sendCopy(
+              record, "tallymark-origin", originOf(record), "tallymark-reason", reason.getValue());
+      records.set(reason.getKey(), new Read(record, new Bad(reason.getValue())));
+    }
+    rejects.get().flush();
+    rejected += reasons.size();
+  }
+
+  private static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
+    return new TopicPartition(record.topic(), record.partition());
+  }
+
+  private static String originOf(ConsumerRecord<?, ?> record) {
+    return record.topic() + "/" + record.partition() + "/" + record.offset();
   }
 
   @Override
   public String toString() {
-    return stored
-        + " facts acknowledged, "
-        + late
-        + " kept as late, "
-        + rejected
-        + " rejected"
-        + (passedOver > 0 ? ", " + passedOver + " that an earlier build had read passed over" : "");
+    return "%d facts acknowledged, %d kept as late, %d rejected".formatted(stored, late, rejected);
   }
 }

@@ -4,6 +4,7 @@ import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import dev.tallymark.client.Trust;
+import dev.tallymark.input.SettingsFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -56,18 +57,6 @@ final class FleetOptions {
     return new DepotClient(urls(nodes, "depot " + name), depotToken(nodes), PATIENCE, trust(file));
   }
 
-  /** One client for each of a depot's nodes, which makes one attempt at a call. */
-  List<DepotClient> depotNodes(String name) throws IOException {
-    JsonNode file = file();
-    List<JsonNode> nodes = nodesOf(file, name);
-    String token = depotToken(nodes);
-    Trust trust = trust(file);
-    var once = new Patience(PATIENCE.attempt(), Duration.ZERO, PATIENCE.silence());
-    return urls(nodes, "depot " + name).stream()
-        .map(url -> new DepotClient(List.of(url), token, once, trust))
-        .toList();
-  }
-
   private static List<JsonNode> nodesOf(JsonNode file, String depot) {
     return file.path("nodes")
         .valueStream()
@@ -106,7 +95,7 @@ final class FleetOptions {
     try {
       return JsonMapper.shared()
           .readTree(
-              Files.readString(
+              SettingsFile.text(
                   Files.isDirectory(cluster) ? cluster.resolve("cluster.json") : cluster));
     } catch (JacksonException _) {
       // Its message would quote the file, which has tokens.
@@ -132,7 +121,7 @@ final class FleetOptions {
 
   private String token(Optional<String> listed) throws IOException {
     return (tokenFile != null
-            ? Optional.of(Files.readString(tokenFile))
+            ? Optional.of(SettingsFile.text(tokenFile))
             : Optional.ofNullable(System.getenv("TALLYMARK_TOKEN")))
         .or(() -> listed)
         .map(String::strip)
@@ -144,7 +133,7 @@ final class FleetOptions {
   private Trust trust(JsonNode file) throws IOException {
     return Trust.of(
         authority != null
-            ? Optional.of(Files.readString(authority))
+            ? Optional.of(SettingsFile.text(authority))
             : file.path("authority").stringValueOpt());
   }
 }

@@ -1,7 +1,7 @@
 package dev.tallymark.connect;
 
+import dev.tallymark.input.SettingsFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,18 @@ final class KafkaOptions {
 
   /** It waits out any outage. */
   Producer<byte[], byte[]> producer() throws IOException {
+    return producerWith(settings());
+  }
+
+  /** A record that its own topic took only because it was compressed must fit here too. */
+  Producer<byte[], byte[]> producerOfRejects() throws IOException {
     Properties settings = settings();
+    settings.putIfAbsent("compression.type", "gzip");
+    settings.putIfAbsent("max.request.size", Integer.toString(32 << 20));
+    return producerWith(settings);
+  }
+
+  private static Producer<byte[], byte[]> producerWith(Properties settings) {
     settings.put("acks", "all");
     settings.put("enable.idempotence", "true");
     settings.put("delivery.timeout.ms", Integer.toString(Integer.MAX_VALUE));
@@ -109,12 +120,7 @@ final class KafkaOptions {
   }
 
   private Properties settings() throws IOException {
-    var settings = new Properties();
-    if (file != null) {
-      try (var reader = Files.newBufferedReader(file)) {
-        settings.load(reader);
-      }
-    }
+    Properties settings = file == null ? new Properties() : SettingsFile.properties(file);
     if (brokers.contains("@")) {
       throw new Stop("--brokers takes no user or password. Give those in --kafka-config.");
     }

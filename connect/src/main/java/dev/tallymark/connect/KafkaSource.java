@@ -1,22 +1,17 @@
 package dev.tallymark.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.tallymark.client.DepotClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,8 +71,13 @@ final class KafkaSource {
   private static final long REPORT_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Partitions partitions;
+  private final SourceProgress progress;
   private final Delivery delivery;
-  private final DepotWatch watch;
+  private final DepotClient depot;
+
+  /** By topic. */
+  private final Map<String, RecordReader> readers;
+
   private final Terms terms;
   private final Grace grace;
   private @Nullable Survey survey;
@@ -88,8 +88,16 @@ final class KafkaSource {
   private long reportAt = System.nanoTime();
   private long roundAt = reportAt - ROUND_NANOS;
 
-  KafkaSource(Partitions partitions, Delivery delivery, DepotWatch watch, Terms terms) {
-    this.watch = watch;
+  KafkaSource(
+      Partitions partitions,
+      SourceProgress progress,
+      Map<String, RecordReader> readers,
+      Delivery delivery,
+      DepotClient depot,
+      Terms terms) {
+    this.progress = progress;
+    this.readers = readers;
+    this.depot = depot;
     this.partitions = partitions;
     this.delivery = delivery;
     this.terms = terms;
@@ -98,10 +106,15 @@ final class KafkaSource {
 
   void run() throws IOException, InterruptedException {
     Thread.ofPlatform().daemon().start(this::watchKafka);
-    watch.start();
     while (true) {
       try {
         step();
+      } catch (DepotRetries.DepotIsBehind _) {
+        LOG.warn("the depot lacks records that it had acknowledged, so they are read again");
+        progress.forget();
+        assigned = false;
+        survey = null;
+        closed = Long.MIN_VALUE;
       } catch (LogTruncationException e) {
         LOG.warn(
             "Kafka has lost the end of a partition, so it is read again from there: {}",
@@ -141,19 +154,13 @@ final class KafkaSource {
   }
 
   private void step() throws IOException, InterruptedException {
-    if (watch.hadBreak()) {
-      watch.beginAgain();
-      partitions.beginAgain();
-      assigned = false;
-      survey = null;
-      closed = Long.MIN_VALUE;
-    }
     if (!assigned || System.nanoTime() - roundAt >= ROUND_NANOS) {
       round();
     }
     var records = partitions.poll();
     for (var topic : terms.streams.entrySet()) {
-      take(topic.getValue(), records.records(topic.getKey()));
+      RecordReader reader = Objects.requireNonNull(readers.get(topic.getKey()));
+      delivery.deliver(topic.getValue(), reader.read(records.records(topic.getKey())));
     }
     if (survey != null && (terms.closes != Closes.CLOCK || partitions.hasRead(survey.ends))) {
       close(survey);
@@ -177,11 +184,10 @@ final class KafkaSource {
     grace.heard();
     // Under a backlog, the earlier survey is the one that can be reached.
     if (survey == null || survey.liesBeyond(ends)) {
-      survey = new Survey(at, roundAt, ends, partitions.leastMark(), grace.wasOverAt(roundAt));
+      survey = new Survey(at, roundAt, ends, progress.leastMark(), grace.wasOverAt(roundAt));
     }
-    if (partitions.commit()) {
-      delivery.committed();
-    }
+    delivery.confirm(terms.closing.getFirst(), partitions.offsetsWithoutRecords());
+    partitions.commit();
     if (roundAt - reportAt >= REPORT_NANOS) {
       reportAt = roundAt;
       LOG.info(
@@ -191,38 +197,9 @@ final class KafkaSource {
     }
   }
 
-  private void take(String stream, Iterable<ConsumerRecord<byte[], byte[]>> records)
-      throws InterruptedException {
-    var facts = new ArrayList<ConsumerRecord<byte[], byte[]>>();
-    for (var record : records) {
-      if (record.headers().lastHeader(MARK) instanceof Header header) {
-        mark(
-            record,
-            Partitions.time(
-                new String(Objects.requireNonNullElse(header.value(), new byte[0]), UTF_8)));
-      } else {
-        facts.add(record);
-      }
-    }
-    delivery.deliver(stream, facts);
-  }
-
-  private void mark(ConsumerRecord<byte[], byte[]> record, OptionalLong time)
-      throws InterruptedException {
-    if (time.isEmpty() || (record.value() != null && record.value().length > 0)) {
-      delivery.reject(
-          record, "A mark has no value, and its header is a time in decimal milliseconds.");
-    } else if (delivery.isFarAhead(time.getAsLong())) {
-      // Taken, it would let closes overtake this partition until that time.
-      delivery.reject(record, "The mark is over a day ahead of the depot's time.");
-    } else {
-      partitions.mark(new TopicPartition(record.topic(), record.partition()), time.getAsLong());
-    }
-  }
-
   /** The earlier of what this machine's clock and the depot's say, so that one may be wrong. */
   private long timeOf(Survey reached) throws InterruptedException {
-    long depotNow = delivery.depotTime();
+    long depotNow = DepotRetries.get(depot::clock).required("now").longValue();
     long since = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - reached.atNanos);
     return Math.min(reached.at.toEpochMilli(), depotNow - since);
   }
@@ -237,9 +214,9 @@ final class KafkaSource {
     if (through > closed) {
       // A topic that was made again since the survey may have outgrown its ends already.
       var _ = partitions.requireSameTopics();
-      if (watch.attempt(node -> node.closeThrough(through, terms.closing.toArray(String[]::new)))) {
-        closed = through;
-      }
+      var after = progress.reliedOn(progress.partitions());
+      DepotRetries.run(() -> depot.source().closeThrough(through, terms.closing, after));
+      closed = through;
     }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,8 +66,8 @@ final class KafkaSourceCommand implements Callable<Integer> {
       names = "--grace",
       paramLabel = "SPAN",
       description =
-          "How long closes by the clock wait for the producers after a start, or trouble with Kafka (default: 15s).")
-  private Duration grace = Duration.ofSeconds(15);
+          "How long closes by the clock wait for the producers after a start, or trouble with Kafka. Keep it above their request.timeout.ms (default: 35s).")
+  private Duration grace = Duration.ofSeconds(35);
 
   // Keeps answers from waiting for streams that nobody feeds at this depot. It is off because a
   // close would make another feeder's facts late. Turn it on for each stream that has no feeder
@@ -99,9 +98,17 @@ final class KafkaSourceCommand implements Callable<Integer> {
   private @Nullable String rejects;
 
   @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      description =
+          "A member of the records to leave out, even if a stream has it. May be repeated.")
+  private List<String> ignored = new ArrayList<>();
+
+  @Option(
       names = "--group",
       paramLabel = "ID",
-      description = "Where Kafka keeps the offsets (default: tallymark-DEPOT).")
+      description =
+          "The name of its offsets, at the depot and in Kafka (default: tallymark-DEPOT).")
   private @Nullable String group;
 
   @Mixin private KafkaOptions kafka;
@@ -112,42 +119,43 @@ final class KafkaSourceCommand implements Callable<Integer> {
     DepotClient client = fleet.depot(depot);
     List<String> named =
         Stream.concat(streams.values().stream(), others.stream()).distinct().toList();
-    check(Delivery.insist(client::schema), named);
-    for (JsonNode schema : Delivery.insist(client::schemaAtEachNode).values()) {
-      checkNode(schema);
-    }
-    String reader = Objects.requireNonNullElse(group, "tallymark-" + depot);
-    var witness = new DepotWitness(client, reader);
-    witness.noteWhetherItCloses(closes != KafkaSource.Closes.NONE, streams.keySet());
-    if (closes != KafkaSource.Closes.NONE) {
+    JsonNode schema = DepotRetries.get(client::schema);
+    check(schema, named);
+    DepotRetries.get(client::schemaAtEachNode).values().forEach(this::checkNode);
+    String name = Objects.requireNonNullElse(group, "tallymark-" + depot);
+    var claim = new ClosingClaim(client.source(), name, streams.keySet());
+    if (closes == KafkaSource.Closes.NONE) {
+      DepotRetries.run(claim::withdraw);
+    } else {
+      DepotRetries.run(claim::make);
       // The depot may have been handed to its clock just before it had the note.
-      checkNode(Delivery.insist(client::schema));
-      Thread.ofPlatform().daemon().start(() -> watchNodes(client));
+      checkNode(DepotRetries.get(client::schema));
+      Thread.ofPlatform().daemon().start(() -> watchNodes(client, claim));
     }
-    Admin admin = kafka.admin();
-    var watch = new DepotWatch(fleet.depotNodes(depot));
+    List<String> topics = List.copyOf(streams.keySet());
+    var progress = new SourceProgress(client.source(), name);
     var partitions =
         new Partitions(
-            admin,
-            reader,
-            new TopicIds(kafka, admin, reader),
-            witness,
-            watch,
-            new TopicSettings(kafka.admin(), List.copyOf(streams.keySet())),
-            kafka,
-            List.copyOf(streams.keySet()));
+            kafka.admin(), name, progress, new TopicSettings(kafka.admin(), topics), kafka, topics);
+    var readers = new LinkedHashMap<String, RecordReader>();
+    streams.forEach(
+        (topic, stream) -> readers.put(topic, new RecordReader(client, schema, stream, ignored)));
     var delivery =
         new Delivery(
-            client,
+            client.source(),
+            progress,
             late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
-            rejects == null ? Optional.empty() : Optional.of(new Outlet(kafka.producer(), rejects)),
-            partitions::isReadAgain);
+            rejects == null
+                ? Optional.empty()
+                : Optional.of(new Outlet(kafka.producerOfRejects(), rejects)));
     List<String> closing =
         named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
     new KafkaSource(
             partitions,
+            progress,
+            readers,
             delivery,
-            watch,
+            client,
             new KafkaSource.Terms(streams, closes, closing, allowance, grace))
         .run();
     return 0;
@@ -174,14 +182,17 @@ final class KafkaSourceCommand implements Callable<Integer> {
    * A node may have been away at the start, or be changed later. The source does not stop for that,
    * since the depot would then close without any of its records.
    */
-  private void watchNodes(DepotClient client) {
+  private void watchNodes(DepotClient client, ClosingClaim claim) {
     try {
       while (true) {
         Thread.sleep(RECHECK);
         try {
           client.schemaAtEachNode().values().forEach(this::checkNode);
+          claim.renew();
         } catch (Stop | Refused e) {
           LOG.error("{}", e.getMessage());
+        } catch (IOException _) {
+          // The other thread reports a depot that is away.
         }
       }
     } catch (InterruptedException _) {

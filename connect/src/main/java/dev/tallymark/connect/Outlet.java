@@ -3,6 +3,7 @@ package dev.tallymark.connect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
@@ -20,9 +21,18 @@ final class Outlet {
     this.topic = topic;
   }
 
-  /** {@code headers} are names and values in turn. */
-  void send(byte @Nullable [] key, byte @Nullable [] value, String... headers) {
-    send(failed -> failure = failed, key, value, headers);
+  /**
+   * Sends a record with its own key, value, headers and timestamp. {@code more} are further
+   * headers, as names and values in turn. Kafka refuses a timestamp in the future.
+   */
+  void sendCopy(ConsumerRecord<byte[], byte[]> original, String... more) {
+    long now = System.currentTimeMillis();
+    long timestamp = original.timestamp() < 0 ? now : Math.min(original.timestamp(), now);
+    send(
+        failed -> failure = failed,
+        new ProducerRecord<>(
+            topic, null, timestamp, original.key(), original.value(), original.headers()),
+        more);
   }
 
   /** {@code tooLarge} runs on any thread, before the next {@link #flush} returns. */
@@ -36,17 +46,12 @@ final class Outlet {
             failure = failed;
           }
         },
-        key,
-        value,
+        new ProducerRecord<>(topic, key, value),
         headers);
   }
 
   private void send(
-      Consumer<Exception> onFailure,
-      byte @Nullable [] key,
-      byte @Nullable [] value,
-      String[] headers) {
-    var record = new ProducerRecord<byte[], byte[]>(topic, key, value);
+      Consumer<Exception> onFailure, ProducerRecord<byte[], byte[]> record, String[] headers) {
     for (int i = 0; i < headers.length; i += 2) {
       record.headers().add(headers[i], headers[i + 1].getBytes(UTF_8));
     }

@@ -2,8 +2,8 @@ package dev.tallymark.connect;
 
 import dev.tallymark.client.AnswerQuery;
 import dev.tallymark.client.TallyClient;
+import dev.tallymark.input.SettingsFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -76,7 +76,7 @@ final class PostgresCommand implements Callable<Integer> {
     // A named statement lives in one session, and a pool of transactions gives out any.
     properties.setProperty("prepareThreshold", "0");
     if (passwordFile != null) {
-      properties.setProperty("password", Files.readString(passwordFile).strip());
+      properties.setProperty("password", SettingsFile.text(passwordFile).strip());
     }
     while (true) {
       try (Connection database = DriverManager.getConnection(url, properties)) {

@@ -1,9 +1,9 @@
 package dev.tallymark.connect;
 
+import dev.tallymark.input.SettingsFile;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -47,7 +47,8 @@ final class WebhookCommand implements Callable<Integer> {
 
   private Map<String, String> headers() throws IOException {
     var headers = new LinkedHashMap<String, String>();
-    List<String> lines = headerFile == null ? List.of() : Files.readAllLines(headerFile);
+    List<String> lines =
+        headerFile == null ? List.of() : SettingsFile.text(headerFile).lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       String[] parts = lines.get(i).split(":", 2);
       if (parts.length == 2 && isAllowed(parts[0].strip(), parts[1].strip())) {

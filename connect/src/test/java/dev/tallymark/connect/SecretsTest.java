@@ -29,9 +29,12 @@ class SecretsTest {
           webhook --cursor c --to http://127.0.0.1:1 --header-file f | Authorization: “hush” | Line 1
           kafka-sink --cursor c --topic t --brokers ann:hush@127.0.0.1             | | --kafka-config
           kafka-sink --cursor c --topic t --brokers 127.0.0.1:1 --kafka-config f | security.protocol=SASL_PLAINTEXT~sasl.jaas.config=M required password=a hush; | sasl.jaas.config
+          kafka-sink --cursor c --topic t --brokers 127.0.0.1:1 --kafka-config f | ^security.protocol=WRONG | security.protocol
           """)
   void isNotQuoted(String line, String file, String cause, @TempDir Path temp) throws Exception {
-    Files.writeString(temp.resolve("f"), String.valueOf(file).replace('~', '\n'));
+    // A byte order mark must not hide the first setting, which may be the one that asks for TLS.
+    Files.writeString(
+        temp.resolve("f"), String.valueOf(file).replace('~', '\n').replace('^', '\uFEFF'));
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Connect.class.getName()));

@@ -144,6 +144,7 @@ final class AgedPrefix {
       case Entry.Join _,
           Entry.SchemaNews _,
           Entry.ClockSetting _,
+          Entry.Sources _,
           Entry.State _,
           Entry.Expire _ -> {
         return true;

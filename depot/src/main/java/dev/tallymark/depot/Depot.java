@@ -56,6 +56,12 @@ public interface Depot {
    */
   record ClosedAheadReply(Closed closed, boolean saved) implements Reply {}
 
+  /** All that the depot keeps for its sources, which is durable on both members. */
+  record Sources(SourceState state) implements Reply {}
+
+  /** Nothing was done, because the log lacks offsets that the call relies on. */
+  record BehindSource() implements Reply {}
+
   /** Nothing was done, and asking again will not help. */
   record Refused(String reason) implements Reply {}
 
@@ -106,13 +112,16 @@ public interface Depot {
    */
   void recount(int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done);
 
-  /**
-   * Notes the id of the topic that each of these sources reads, and gives all such ids once they
-   * are durable on both members. Empty if the member cannot be sure of that.
-   */
-  default void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
-    done.accept(Optional.empty());
-  }
+  /** Sets some of the sources' notes and offsets, or none. Replies with {@link Sources}. */
+  void changeSources(SourceState change, Consumer<Reply> done);
+
+  /** As {@link #append}, if the log has the offsets that the step relies on. It stores the new. */
+  void appendFromSource(
+      SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+
+  /** As {@link #close}, if the log has at least these offsets. */
+  void closeAfter(
+      Map<String, SourceOffset> offsets, long through, List<Integer> streams, Consumer<Reply> done);
 
   /** What has left the whole site, by account. Empty if this node's copy may be old. */
   default void ledger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {

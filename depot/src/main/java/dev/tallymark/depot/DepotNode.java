@@ -92,6 +92,10 @@ public final class DepotNode implements Depot {
   @Override
   public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
     FactBatch batch = FactBatch.of(rows);
+    submitAppend(new Request.Append(stream, batch, keepLate), stream, batch, done);
+  }
+
+  private void submitAppend(Request request, int stream, FactBatch batch, Consumer<Reply> done) {
     if (!exists(stream)) {
       done.accept(new Refused("there is no stream number " + stream));
     } else if (Streams.isCompanion(stream)) {
@@ -99,7 +103,7 @@ public final class DepotNode implements Depot {
     } else if (batch.buffer().length > MAX_APPEND_BYTES) {
       done.accept(new Refused("the facts of one call may take " + MAX_APPEND_BYTES + " bytes"));
     } else {
-      submit(new Request.Append(stream, batch, keepLate), replyTo(done));
+      submit(request, replyTo(done));
     }
   }
 
@@ -179,14 +183,26 @@ public final class DepotNode implements Depot {
   }
 
   @Override
-  public void noteSources(Map<String, String> news, Consumer<Optional<Map<String, String>>> done) {
-    submit(
-        new Request.NoteSources(news),
-        response ->
-            done.accept(
-                response instanceof Response.Sources(Map<String, String> ids)
-                    ? Optional.of(ids)
-                    : Optional.empty()));
+  public void changeSources(SourceState change, Consumer<Reply> done) {
+    submit(new Request.ChangeSources(change), replyTo(done));
+  }
+
+  @Override
+  public void appendFromSource(
+      SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+    FactBatch batch = FactBatch.of(rows);
+    var call = new Request.FromSource(step, new Request.Append(stream, batch, keepLate));
+    submitAppend(call, stream, batch, done);
+  }
+
+  @Override
+  public void closeAfter(
+      Map<String, SourceOffset> offsets,
+      long through,
+      List<Integer> closing,
+      Consumer<Reply> done) {
+    var step = new SourceStep(offsets, Map.of());
+    submitClose(new Request.FromSource(step, new Request.Close(through, closing)), closing, done);
   }
 
   @Override

@@ -10,6 +10,11 @@ import java.util.OptionalLong;
 
 /** One entry of a depot's log. */
 public sealed interface Entry {
+  /** Whether a reader that has passed it must say so at once. Appends are too many for that. */
+  default boolean isUrgent() {
+    return !(this instanceof Facts || this instanceof Sources);
+  }
+
   /**
    * Facts that the depot did not hold before, in the form of {@code Values}. The rows are a {@link
    * FactBatch}, whose salt keeps the log's digest from betraying a private value.
@@ -67,6 +72,15 @@ public sealed interface Entry {
   record State(
       long program, long position, boolean last, List<Long> earlier, byte[] piece, long salt)
       implements Entry {}
+
+  /**
+   * The offsets and notes of the depot's sources. It follows the facts that it speaks of, so any
+   * prefix of the log, such as a backup, says truly how far it has their records.
+   *
+   * @param previousEnd the position after the last such entry before it, or 0
+   * @param whole whether it has the whole state, and not only a change
+   */
+  record Sources(long previousEnd, boolean whole, SourceState state) implements Entry {}
 
   /** Facts that are not closed yet, once more, because their entry is about to expire. */
   record Carried(Facts facts) implements Entry {

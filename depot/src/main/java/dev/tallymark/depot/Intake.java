@@ -9,6 +9,8 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,11 +23,13 @@ final class Intake {
   private final Log log;
   private final Streams streams;
   private final RandomGenerator secrets;
+  private final LoggedSources sources;
 
   Intake(Log log, RandomGenerator secrets) {
     this.log = log;
     streams = log.streams();
     this.secrets = secrets;
+    sources = new LoggedSources(log);
   }
 
   /**
@@ -84,6 +88,44 @@ final class Intake {
 
   private static List<Integer> numbers(BitSet lines) {
     return lines.isEmpty() ? List.of() : lines.stream().boxed().toList();
+  }
+
+  /**
+   * A source's append or close. It is refused if the log has less than the source takes it to have,
+   * as after a restore. So no offset skips a record, and no close overtakes one.
+   */
+  Decision fromSource(SourceStep step, Supplier<Decision> call) {
+    if (!sources.allows(step)) {
+      return new Decision(List.of(), new Depot.BehindSource());
+    }
+    Optional<List<Entry>> offsets = sources.entriesFor(sources.advancesOf(step));
+    if (offsets.isEmpty()) {
+      return noRoomForSources();
+    }
+    Decision decision = call.get();
+    if (!(decision.reply() instanceof Depot.Acked)) {
+      return decision;
+    }
+    var entries = new ArrayList<>(decision.entries());
+    entries.addAll(offsets.get());
+    return new Decision(entries, decision.reply());
+  }
+
+  /** Sets notes and offsets, whatever they were. */
+  Decision changeSources(SourceState change) {
+    var reply = new Depot.Sources(sources.state().with(List.of(change)));
+    return sources
+        .entriesFor(change)
+        .map(entries -> new Decision(entries, reply))
+        .orElseGet(Intake::noRoomForSources);
+  }
+
+  private static Decision noRoomForSources() {
+    return new Decision(
+        List.of(),
+        new Depot.Refused(
+            "a depot keeps %d MiB of its sources' offsets and notes, which is about 25,000 partitions. Remove those that are no longer used, with PUT /v1/sources"
+                .formatted(LoggedSources.MAX_WEIGHT >> 20)));
   }
 
   Decision close(long through, List<Integer> named) {

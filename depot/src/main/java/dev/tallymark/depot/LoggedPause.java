@@ -13,8 +13,8 @@ import java.util.random.RandomGenerator;
  * The close ahead about which the depot may have made a promise. An owner on an old disk gets its
  * log back from its partner, but not its copy of the catalog.
  *
- * <p>It is in the log as the state of a program that does not exist, like {@link SourceTopics}. It
- * follows that close, and so cannot expire before the promise is over.
+ * <p>It is in the log as the state of a program that does not exist. It follows that close, and so
+ * cannot expire before the promise is over.
  */
 record LoggedPause(Log log, Lead lead, RandomGenerator random) {
   private static final long NO_PROGRAM = Long.MAX_VALUE - 1;

@@ -249,8 +249,9 @@ final class Owner {
       case Request.CloseAhead close -> closeAhead(close, done);
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
-      case Request.NoteSources(Map<String, String> news) ->
-          lead.whenConfirmed(() -> noteSources(news, done));
+      case Request.FromSource call -> replyWhenCommitted(take(call), done);
+      case Request.ChangeSources(SourceState change) ->
+          lead.whenConfirmed(() -> changeSources(change, done));
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
@@ -289,9 +290,12 @@ final class Owner {
     replyWithClock(reply -> clockReporter.report(() -> done.accept(reply)));
   }
 
-  private void noteSources(Map<String, String> news, Consumer<Response> done) {
-    var ids = new Response.Sources(new SourceTopics(log, lead, host.random()).note(news));
-    lead.whenCommitted(() -> done.accept(ids));
+  private void changeSources(SourceState change, Consumer<Response> done) {
+    Intake.Decision decision = intake.changeSources(change);
+    if (!decision.entries().isEmpty()) {
+      lead.append(decision.entries());
+    }
+    lead.whenCommitted(() -> done.accept(new Response.Replied(decision.reply())));
   }
 
   private void replyWithClock(Consumer<Response> done) {
@@ -317,6 +321,20 @@ final class Owner {
     long inFlight = lead.weightInFlight();
     return lead.waiters() < MAX_WAITERS
         && (weight == 0 || inFlight <= LIGHT_LOAD || inFlight + weight <= MAX_WEIGHT_IN_FLIGHT);
+  }
+
+  /** A depot that rests or has left stores no offsets without facts, so its backup stays good. */
+  private Intake.Decision take(Request.FromSource call) {
+    return switch (call.request()) {
+      case Request.Close(long through, List<Integer> closing) ->
+          intake.fromSource(call.step(), () -> intake.close(through, closing));
+      case Request.Append append -> {
+        boolean needless = append.rows().isEmpty() && (pause.isResting() || hasLeft());
+        yield intake.fromSource(
+            needless ? new SourceStep(call.step().after(), Map.of()) : call.step(),
+            () -> take(append));
+      }
+    };
   }
 
   private Intake.Decision take(Request.Append append) {

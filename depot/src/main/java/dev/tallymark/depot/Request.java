@@ -6,14 +6,17 @@ import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** A client's call, in a form that can be forwarded. Carrying one out twice does no harm. */
 sealed interface Request {
-  record Append(int stream, List<byte[]> rows, boolean keepLate) implements Request {}
+  sealed interface AppendOrClose extends Request {}
 
-  record Close(long through, List<Integer> streams) implements Request {}
+  record Append(int stream, List<byte[]> rows, boolean keepLate) implements AppendOrClose {}
+
+  record Close(long through, List<Integer> streams) implements AppendOrClose {}
+
+  record FromSource(SourceStep step, AppendOrClose request) implements Request {}
 
   record CloseAhead(long through, List<Integer> streams) implements Request {}
 
@@ -30,11 +33,16 @@ sealed interface Request {
   /** Does nothing unless it is the next revision, so a delayed copy cannot undo a later setting. */
   record SetClock(Entry.ClockSetting setting) implements Request {}
 
-  /** With no news it only reads. */
-  record NoteSources(Map<String, String> news) implements Request {}
+  /** With no change it only reads. */
+  record ChangeSources(SourceState change) implements Request {}
 
   default long weight() {
-    return this instanceof Append append ? Entries.weight(append.rows()) : 0;
+    return switch (this) {
+      case Append append -> Entries.weight(append.rows());
+      case FromSource(SourceStep step, AppendOrClose request) -> step.weight() + request.weight();
+      case ChangeSources(SourceState change) -> change.weight();
+      default -> 0;
+    };
   }
 
   default byte[] encode() {
@@ -50,7 +58,11 @@ sealed interface Request {
         changes.write(out.octet(9));
         out.raw(request.encode());
       }
-      case NoteSources(Map<String, String> news) -> SourceTopics.write(news, out.octet(41));
+      case FromSource(SourceStep step, AppendOrClose request) -> {
+        step.write(out.octet(42));
+        out.raw(request.encode());
+      }
+      case ChangeSources(SourceState change) -> change.write(out.octet(41));
       case ReadClock() -> out.octet(4);
       case SetClock(Entry.ClockSetting setting) -> setting.write(out.octet(5));
       case CloseAhead(long through, List<Integer> streams) ->
@@ -74,8 +86,6 @@ sealed interface Request {
 
   private static Request read(int kind, In in) {
     return switch (kind) {
-      case 0 -> new Append(in.index(), FactBatch.read(in), in.flag());
-      case 1 -> new Close(in.signed(), in.list(In::index));
       case 20 -> new CloseAhead(in.signed(), in.list(In::index));
       case 2 -> new Audit(in.index(), in.bytes());
       case 3 ->
@@ -83,9 +93,18 @@ sealed interface Request {
               in.index(),
               in.signed(),
               in.flag() ? Optional.of(Recount.read(in)) : Optional.empty());
-      case 41 -> new NoteSources(SourceTopics.read(in));
+      case 41 -> new ChangeSources(SourceState.read(in));
+      case 42 -> new FromSource(SourceStep.read(in), appendOrClose(in.octet(), in));
       case 4 -> new ReadClock();
       case 5 -> new SetClock(Entry.ClockSetting.read(in));
+      default -> appendOrClose(kind, in);
+    };
+  }
+
+  private static AppendOrClose appendOrClose(int kind, In in) {
+    return switch (kind) {
+      case 0 -> new Append(in.index(), FactBatch.read(in), in.flag());
+      case 1 -> new Close(in.signed(), in.list(In::index));
       default -> throw new In.Malformed("not a request");
     };
   }

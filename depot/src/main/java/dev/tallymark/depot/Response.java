@@ -3,7 +3,6 @@ package dev.tallymark.depot;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** What came of a {@link Request}, in a form that can be sent back. */
@@ -13,8 +12,6 @@ sealed interface Response {
   record Paged(Depot.Page page) implements Response {}
 
   record Counted(Recount recount) implements Response {}
-
-  record Sources(Map<String, String> ids) implements Response {}
 
   default byte[] encode() {
     var out = new Out();
@@ -36,7 +33,8 @@ sealed interface Response {
           setting.write(out.octet(9).signed(now));
       case Replied(Depot.Overloaded()) -> out.octet(4);
       case Replied(Depot.Unavailable(String reason)) -> out.octet(5).text(reason);
-      case Sources(Map<String, String> ids) -> SourceTopics.write(ids, out.octet(41));
+      case Replied(Depot.Sources(SourceState state)) -> state.write(out.octet(41));
+      case Replied(Depot.BehindSource()) -> out.octet(42);
       case Counted(Recount recount) -> recount.write(out.octet(8));
       case Paged(Depot.Page(List<byte[]> rows, Optional<byte[]> next)) -> {
         out.octet(6).list(rows, (row, o) -> o.bytes(row)).flag(next.isPresent());
@@ -64,7 +62,8 @@ sealed interface Response {
                   in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
       case 7 -> new Replied(new Depot.Expired(in.list(In::index), in.signed()));
       case 31 -> new Replied(new Depot.FarAhead(in.list(In::index), in.signed()));
-      case 41 -> new Sources(SourceTopics.read(in));
+      case 41 -> new Replied(new Depot.Sources(SourceState.read(in)));
+      case 42 -> new Replied(new Depot.BehindSource());
       case 8 -> new Counted(Recount.read(in));
       case 9 -> {
         long now = in.signed();

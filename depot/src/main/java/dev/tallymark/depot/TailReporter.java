@@ -111,9 +111,14 @@ final class TailReporter {
   /** Facts stay, and so does a program's state, which may hold private values (I1). */
   private static boolean mayLeaveTheSite(Entry entry) {
     return switch (entry) {
-      case Entry.Join _, Entry.ClockSetting _, Entry.SchemaNews _, Entry.Expire _ -> true;
+      case Entry.Join _,
+          Entry.ClockSetting _,
+          Entry.SchemaNews _,
+          Entry.Expire _,
+          Entry.Sources _ ->
+          true;
       case Entry.State state ->
-          state.piece().length == 0 || SourceTopics.wrote(state) || LoggedPause.wrote(state);
+          state.piece().length == 0 || Format3SourceNotes.areIn(state) || LoggedPause.wrote(state);
       case Entry.Facts _, Entry.Carried _, Entry.Close _ -> false;
     };
   }

@@ -70,6 +70,7 @@ final class History {
       }
       case Entry.SchemaNews _,
           Entry.ClockSetting _,
+          Entry.Sources _,
           Entry.State _,
           Entry.Carried _,
           Entry.Expire _ -> {}

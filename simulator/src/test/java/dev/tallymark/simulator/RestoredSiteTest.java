@@ -5,6 +5,7 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.SourceState;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.SiteBackup;
@@ -149,7 +150,12 @@ class RestoredSiteTest {
     FakeDisk.Copy backup = closeAheadAndBackUp();
     for (long allowance : List.of(3_000L, 4_000L)) {
       fleet.member("d000-a").call(it -> it.setClock(OptionalLong.of(allowance), _ -> {}));
-      fleet.member("d000-a").call(it -> it.noteSources(Map.of("topic", "id" + allowance), _ -> {}));
+      fleet
+          .member("d000-a")
+          .call(
+              it ->
+                  it.changeSources(
+                      SourceState.ofNotes(Map.of("topic", "id" + allowance)), _ -> {}));
       fleet.world.run(5_000);
       fleet.member("d000-a").crash();
       fleet.member("d000-a").start();
@@ -162,12 +168,11 @@ class RestoredSiteTest {
     }
 
     assertThat(fleet.member("d000-a").node().closeAllowanceMillis()).hasValue(4_000);
-    var topics = new TreeMap<String, String>();
-    fleet
-        .member("d000-a")
-        .call(it -> it.noteSources(Map.of(), ids -> ids.ifPresent(topics::putAll)));
+    var replies = new ArrayList<Depot.Reply>();
+    fleet.member("d000-a").call(it -> it.changeSources(SourceState.NONE, replies::add));
     fleet.settle();
-    assertThat(topics).containsEntry("topic", "id4000");
+    assertThat(replies)
+        .containsExactly(new Depot.Sources(SourceState.ofNotes(Map.of("topic", "id4000"))));
     fleet.world.setWallMillis(30 * HOUR);
     fleet.world.run(20_000);
     assertThat(fleet.answers("t0", missing)).containsExactly(List.of("kept", "d000", HOUR));
@@ -216,10 +221,14 @@ class RestoredSiteTest {
   @Test
   void butNotIfAFactCameBetweenThem() {
     FakeDisk.Copy backup = closeAheadAndBackUp();
-    fleet.member("d000-a").call(node -> node.noteSources(Map.of("topic", "one"), _ -> {}));
+    fleet
+        .member("d000-a")
+        .call(node -> node.changeSources(SourceState.ofNotes(Map.of("topic", "one")), _ -> {}));
     fleet.settle();
     fleet.scan("new", "d000", 20 * HOUR + 1, "arrive");
-    fleet.member("d000-a").call(node -> node.noteSources(Map.of("topic", "two"), _ -> {}));
+    fleet
+        .member("d000-a")
+        .call(node -> node.changeSources(SourceState.ofNotes(Map.of("topic", "two")), _ -> {}));
     fleet.settle();
     restore(backup, "d000-a");
     fleet.settle();

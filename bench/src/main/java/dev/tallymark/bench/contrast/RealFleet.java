@@ -140,7 +140,12 @@ final class RealFleet implements Script.Audience {
           }
         }
         case Depot.Overloaded _, Depot.Unavailable _ -> callAfter(RETRY_MILLIS);
-        case Depot.Late _, Depot.Expired _, Depot.FarAhead _, Depot.Refused _ ->
+        case Depot.Late _,
+            Depot.Expired _,
+            Depot.FarAhead _,
+            Depot.Refused _,
+            Depot.Sources _,
+            Depot.BehindSource _ ->
             throw new IllegalStateException("the script was refused: " + reply);
       }
     }

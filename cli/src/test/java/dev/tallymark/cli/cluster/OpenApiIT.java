@@ -85,6 +85,10 @@ class OpenApiIT {
     api.call(depot.as(adminToken), "PUT", "/v1/clock", "{\"mode\": \"manual\"}", 200);
     api.call(depot, "GET", "/v1/clock", "", 200);
     api.call(depot, "PUT", "/v1/sources", "{\"source\": \"g/t\", \"id\": \"x\"}", 200);
+    String offsets = "{\"g/t/0\": {\"topic_id\": \"x\", \"offset\": 1, \"mark\": 0}}";
+    api.call(depot, "POST", "/v1/close", "{\"through\": 0, \"after\": " + offsets + "}", 412);
+    api.call(depot, "POST", "/v1/facts/scan?offsets=true", "{\"after\": " + offsets + "}", 412);
+    api.call(depot, "PUT", "/v1/sources", "{\"offsets\": " + offsets + "}", 200);
     api.call(depot, "GET", "/v1/sources", "", 200);
     api.call(depot.as(adminToken), "GET", "/v1/disclosures", "", 200);
     api.call(depot, "POST", "/v1/snapshot", "", 200);

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The source never closes over a record that it has not read. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -121,47 +123,41 @@ class KafkaLossIT {
     assertThat(site.broker.committed("compact")).isEqualTo(1);
   }
 
-  @Test
-  void aSourceDoesNotGoOnFromTheOffsetsOfAnotherFleet() throws Exception {
-    site.topic("shared", 1);
-    send("shared", "read by a trial", 1_000);
-    String line = "kafka-source --depot d000 --topic shared=scan --closes marks --group shared";
-    try (Connector source = site.start(line)) {
-      Site.eventually(source, "the commit", () -> site.broker.committed("shared") == 1);
+  /** These are commits of this build and of two earlier ones, which may be another fleet's. */
+  @ParameterizedTest
+  @CsvSource({"shared, tallymark", "signed, 5/2/0 0123456789abcdefghij-_", "unsigned, 5"})
+  void aSourceDoesNotGoOnFromOffsetsThatOnlyKafkaHas(String topic, String metadata)
+      throws Exception {
+    site.topic(topic, 1);
+    send(topic, topic + ", read by a trial", 1_000);
+    send(topic, topic + ", read by nobody", 1_000);
+    var commit = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(1, metadata));
+    site.broker.admin.alterConsumerGroupOffsets(topic, commit).all().get();
+    try (Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic %s=scan --closes marks --group %s"
+                .formatted(topic, topic))) {
+      Site.eventually(source, "the commit", () -> site.broker.committed(topic) == 2);
     }
-    HttpServer otherFleet = fakeNode("manual", new ArrayList<>());
-    try {
-      assertThat(site.start(line + " --url " + urlOf(otherFleet)).lastWords())
-          .contains("another fleet");
-    } finally {
-      otherFleet.stop(0);
-    }
+    assertThat(site.parcels("d000", "scan"))
+        .contains(topic + ", read by a trial", topic + ", read by nobody");
   }
 
-  /** Such a commit has a mark alone, so it may be another fleet's. */
   @Test
-  void norDoesItBelieveTheOffsetsOfAnEarlierBuild() throws Exception {
-    site.topic("unsigned", 1);
-    var partition = new TopicPartition("unsigned", 0);
-    send("unsigned", "deleted since", 1_000);
-    site.producer.send(Site.record("unsigned", 0, "set aside at the time")).get();
-    send("unsigned", "read by an earlier trial", 1_000);
-    send("unsigned", "read by nobody", 1_000);
-    site.broker.admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
-    site.broker
-        .admin
-        .alterConsumerGroupOffsets(
-            "unsigned", Map.of(partition, new OffsetAndMetadata(3, "" + Long.MIN_VALUE)))
-        .all()
-        .get();
-    String line = "kafka-source --depot d000 --topic unsigned=scan --closes marks --group unsigned";
-    try (Connector source = site.start(line)) {
-      Site.eventually(source, "the commit", () -> site.broker.committed("unsigned") == 4);
-    }
-    assertThat(site.parcels("d000", "scan")).contains("read by an earlier trial", "read by nobody");
+  void anOperatorsResetSkipsABadRecordAndNoOther() throws Exception {
+    site.topic("skip", 1);
+    send("skip", "before the bad one", 1_000);
+    site.producer.send(Site.record("skip", 0, "bad")).get();
+    send("skip", "after the bad one", 1_000);
+    String line = "kafka-source --depot d000 --topic skip=scan --closes marks --group skip";
+    assertThat(site.start(line).lastWords()).contains("skip/0/1 was refused");
 
-    site.producer.send(Site.record("unsigned", 0, "never set aside")).get();
-    assertThat(site.start(line).lastWords()).contains("unsigned/0/4 was refused");
+    var reset = Map.of(new TopicPartition("skip", 0), new OffsetAndMetadata(2));
+    site.broker.admin.alterConsumerGroupOffsets("skip", reset).all().get();
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("skip") == 3);
+    }
+    assertThat(site.parcels("d000", "scan")).contains("before the bad one", "after the bad one");
   }
 
   @Test
@@ -297,10 +293,6 @@ class KafkaLossIT {
   @Test
   void aKafkaThatLostEverythingWhileTheSourceWasDownStopsIt() throws Exception {
     String line = readAndThenLose("wiped");
-    site.broker.admin.deleteTopics(List.of("tallymark-sources")).all().get();
-    Shell.eventually(
-        "the ids to go",
-        () -> !site.broker.admin.listTopics().names().get().contains("tallymark-sources"));
     send("wiped", "next", 1_000);
     try (Connector source = site.start(line)) {
       assertThat(

@@ -23,8 +23,7 @@ class KafkaReplicasIT {
         Files.createDirectories(temp.resolve("a fleet/config")).resolve("manual-depots.txt"),
         "d000\n");
     try (var site = new Site(temp, "--depots", 1, "--tallies", 1)) {
-      // The offsets and the ids of topics must be at the broker that stays.
-      site.topic("tallymark-sources", 1);
+      // The group's offsets must be at the broker that stays.
       assertThat(site.broker.committed("any")).isZero();
       Process second =
           site.broker.startSecond(

@@ -23,7 +23,7 @@ class KafkaRestoreIT {
   void theSourceReadsThemAgainOrStops(@TempDir Path temp) throws Exception {
     try (var site = new Site(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
       for (String topic : TOPICS) {
-        site.topic(topic, 1);
+        site.topic(topic, topic.equals("restarted") ? 300 : 1);
       }
       Connector running = site.start(line("running", "marks"));
       Path backup = temp.resolve("backup");

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -42,10 +44,17 @@ class KafkaSourceIT {
   void aCloseByTheClockWaitsForABacklogANewPartitionAndAnOpenTransaction() throws Exception {
     site.topic("old", 2);
     int backlog = 30_000;
+    var sent = new ArrayList<Future<?>>();
     for (int i = 0; i < backlog; i++) {
-      var _ = site.producer.send(Site.record("old", i % 2, scan("P" + i, "d000", 1 + i)));
+      sent.add(site.producer.send(Site.record("old", i % 2, scan("P" + i, "d000", 1 + i))));
+      if (i < 2) {
+        // A partition that is just being made may refuse a first batch, and take the second.
+        site.producer.flush();
+      }
     }
-    site.producer.flush();
+    for (Future<?> one : sent) {
+      one.get();
+    }
     Connector source =
         site.start(
             "kafka-source --depot d000 --topic old=scan --closes clock --allowance 4s --grace 0s");

@@ -166,9 +166,7 @@ final class RowFeed {
       join(next, moving);
       justReached = next;
       Progress step =
-          entry instanceof Entry.Facts
-              ? Progress.FACTS
-              : old ? Progress.OLD_CLOSE : Progress.URGENT;
+          !entry.isUrgent() ? Progress.FACTS : old ? Progress.OLD_CLOSE : Progress.URGENT;
       progress = step.compareTo(progress) > 0 ? step : progress;
       place = next.position < end ? next : groups.lowerKey(new Place(end, 0));
     }

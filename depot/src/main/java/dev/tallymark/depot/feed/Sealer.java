@@ -64,7 +64,7 @@ final class Sealer {
 
   void packPassed(Entry entry, boolean old) {
     moved = true;
-    if (!(entry instanceof Entry.Facts)) {
+    if (entry.isUrgent()) {
       passedPromise = true;
       pressing |= !old;
     }

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.log;
 
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.SourceState;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
@@ -19,6 +20,7 @@ public final class Entries {
   private static final int SCHEMA_NEWS = 9;
   private static final int SALTED_FACTS = 32;
   private static final int SALTED_STATE = 33;
+  private static final int SOURCES = 41;
 
   /** Entries of older builds have no salt. They keep their form, so that they keep their digest. */
   static final long UNSALTED = 0;
@@ -35,6 +37,8 @@ public final class Entries {
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
       case Entry.SchemaNews news -> news.changes().write(out.octet(SCHEMA_NEWS));
       case Entry.ClockSetting setting -> setting.write(out.octet(CLOCK_SETTING));
+      case Entry.Sources(long previousEnd, boolean whole, var state) ->
+          state.write(out.octet(SOURCES).natural(previousEnd).flag(whole));
       case Entry.State state ->
           (state.salt() == UNSALTED
                   ? out.octet(STATE)
@@ -62,6 +66,7 @@ public final class Entries {
       case CLOSE -> new Entry.Close(marks(in));
       case CLOCK_SETTING -> Entry.ClockSetting.read(in);
       case SCHEMA_NEWS -> new Entry.SchemaNews(SchemaChanges.read(in));
+      case SOURCES -> new Entry.Sources(in.natural(), in.flag(), SourceState.read(in));
       case JOIN -> join(in);
       case STATE -> state(UNSALTED, in);
       case SALTED_STATE -> state(in.fixed(), in);
@@ -132,6 +137,7 @@ public final class Entries {
           case Entry.Join join -> join.depot().length();
           case Entry.ClockSetting _ -> 0;
           case Entry.SchemaNews news -> news.changes().source().length();
+          case Entry.Sources sources -> sources.state().weight();
           case Entry.State state -> state.piece().length;
           case Entry.Carried carried -> weight(carried.facts().rows());
           case Entry.Expire expiry -> 2L * OVERHEAD * expiry.facts().size();

@@ -3,7 +3,6 @@ package dev.tallymark.server.http;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Budget;
-import dev.tallymark.server.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
@@ -11,11 +10,26 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads requests' bodies, within a limit for each and a budget for all that are under way. */
 public final class Bodies {
+  /** A tree can be thirty times its text, so a limit on bytes alone would not protect the heap. */
+  private static final JsonMapper BOUNDED_JSON =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxTokenCount(500_000).build())
+                  .build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+
   private static final int STALL_MILLIS = 30_000;
 
   // What a request costs even with no body, so that their number is bounded too.
@@ -112,9 +126,11 @@ public final class Bodies {
 
   static JsonNode parseObject(byte[] bytes) {
     try {
-      if (Json.MAPPER.readTree(bytes) instanceof ObjectNode object) {
+      if (BOUNDED_JSON.readTree(bytes) instanceof ObjectNode object) {
         return object;
       }
+    } catch (StreamConstraintsException _) {
+      throw new Problem(400, "The body's JSON is too large or too deep.");
     } catch (JacksonException _) {
       // The same advice serves.
     }

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.SourceState;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -10,7 +11,6 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
@@ -144,11 +144,14 @@ record ClockCalls(
   }
 
   private static void unlessASourceCloses(Session<Depot> session, Runnable then) {
-    session.<Optional<Map<String, String>>>await(
-        (machines, done) -> machines.role().noteSources(Map.of(), done),
-        notes -> {
-          notes
-              .orElseThrow(() -> Problem.unavailable("its site cannot confirm its log now"))
+    session.<Depot.Reply>await(
+        (machines, done) -> machines.role().changeSources(SourceState.NONE, done),
+        reply -> {
+          if (!(reply instanceof Depot.Sources(SourceState sources))) {
+            throw Problem.unavailable("its site cannot confirm its log now");
+          }
+          sources
+              .notes()
               .forEach(
                   (source, id) -> {
                     if (source.endsWith(CLOSES) && !id.isEmpty()) {

@@ -1,14 +1,18 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.SourceOffset;
+import dev.tallymark.depot.SourceStep;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -23,8 +27,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class DepotCalls {
 
   static final int MAX_FACTS_BYTES = 16 << 20;
-
-  private static final int MAX_CLOSE_BYTES = 64 << 10;
 
   /** About what a fact takes while it is indexed and logged, however short its line was. */
   private static final int HEAP_BYTES_PER_FACT = 320;
@@ -106,12 +108,30 @@ final class DepotCalls {
     Relation relation = schema.streams().get(stream);
     var facts = new FactLines(relation, schema.layout(relation), depot);
     Consumer<byte[]> parse = withinFactMemory(exchange, facts);
-    Runnable store = () -> store(exchange, stream, facts, late.isPresent());
+    Optional<OffsetsLine> offsets =
+        hasOffsets(exchange) ? Optional.of(new OffsetsLine(parse)) : Optional.empty();
+    Runnable store =
+        () -> store(exchange, stream, facts, late.isPresent(), offsets.map(OffsetsLine::step));
     bodies.stream(
         exchange,
         MAX_FACTS_BYTES,
-        parse,
+        offsets.isPresent() ? offsets.get() : parse,
         () -> whenParsed(exchange, schema, stream, facts, parse, store));
+  }
+
+  /** Whoever can move a source's offsets can make it skip records. */
+  private static boolean hasOffsets(Exchange exchange) {
+    Optional<String> offsets = exchange.query("offsets");
+    if (offsets.isEmpty()) {
+      return false;
+    }
+    if (!offsets.get().equals("true")) {
+      throw new Problem(400, "`offsets` can only be `true`.");
+    }
+    if (!exchange.bearer().isAdmin() && !(exchange.bearer().grant() instanceof Grant.Depot)) {
+      throw new Problem(403, "Offsets take the depot's token. Nothing was stored.");
+    }
+    return true;
   }
 
   /** If a column was unknown to {@code used}, the rest of the body waits for a later schema. */
@@ -166,12 +186,16 @@ final class DepotCalls {
     };
   }
 
-  private void store(Exchange exchange, int stream, FactLines facts, boolean keepLate) {
+  private void store(
+      Exchange exchange, int stream, FactLines facts, boolean keepLate, Optional<SourceStep> step) {
     List<byte[]> rows = facts.finish();
     long start = System.nanoTime();
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
-            (machines, done) -> machines.role().append(stream, rows, keepLate, done),
+            (machines, done) ->
+                step.ifPresentOrElse(
+                    it -> machines.role().appendFromSource(it, stream, rows, keepLate, done),
+                    () -> machines.role().append(stream, rows, keepLate, done)),
             reply -> {
               traffic.appended(reply, System.nanoTime() - start);
               if (reply instanceof Depot.Late(var late)) {
@@ -221,7 +245,7 @@ final class DepotCalls {
   void close(Exchange exchange, Gate gate) {
     bodies.object(
         exchange,
-        MAX_CLOSE_BYTES,
+        OffsetsJson.MAX_BYTES,
         body ->
             onceKnown(
                 exchange,
@@ -238,9 +262,10 @@ final class DepotCalls {
 
   private void close(Exchange exchange, Gate gate, JsonNode body) {
     // A close cannot be taken back, so a misspelt `streams` must not close them all.
-    if (!List.of("through", "streams", "ahead").containsAll(body.propertyNames())) {
+    if (!List.of("through", "streams", "ahead", "after").containsAll(body.propertyNames())) {
       throw new Problem(
-          400, "A close has `through` and perhaps `streams` and `ahead`, and nothing else.");
+          400,
+          "A close has `through` and perhaps `streams`, `ahead` and `after`, and nothing else.");
     }
     long through =
         Times.of(body.path("through"))
@@ -249,18 +274,29 @@ final class DepotCalls {
       throw new Problem(400, "`through` is more than 2^53 ms before 1970.");
     }
     List<Integer> streams = streams(body.path("streams"));
+    Map<String, SourceOffset> after = OffsetsJson.read(body.path("after"));
     if (isAhead(exchange, body)) {
+      if (!after.isEmpty()) {
+        throw new Problem(400, "A close ahead takes no `after`.");
+      }
       closeAhead(exchange, through, streams);
     } else {
       new CloseRights(depot, supervisor, gate)
-          .require(exchange, through, () -> close(exchange, through, streams));
+          .require(exchange, through, () -> close(exchange, through, streams, after));
     }
   }
 
-  private void close(Exchange exchange, long through, List<Integer> streams) {
+  private void close(
+      Exchange exchange, long through, List<Integer> streams, Map<String, SourceOffset> after) {
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
-            (machines, done) -> machines.role().close(through, streams, done),
+            (machines, done) -> {
+              if (after.isEmpty()) {
+                machines.role().close(through, streams, done);
+              } else {
+                machines.role().closeAfter(after, through, streams, done);
+              }
+            },
             reply -> {
               if (!(reply instanceof Depot.Closed closed)) {
                 throw problem(reply);
@@ -382,6 +418,10 @@ final class DepotCalls {
   static Problem problem(Depot.Reply reply) {
     return switch (reply) {
       case Depot.Refused(var reason) -> new Problem(400, "Nothing was done: " + reason + ".");
+      case Depot.BehindSource _ ->
+          new Problem(
+              412,
+              "The depot lacks offsets that the call relies on, as it does after a restore. Nothing was done. Read again from those that GET /v1/sources gives.");
       case Depot.Overloaded _ -> Problem.overloaded();
       case Depot.Unavailable(var reason) ->
           new Problem(
@@ -394,6 +434,7 @@ final class DepotCalls {
           Depot.Expired _,
           Depot.FarAhead _,
           Depot.Closed _,
+          Depot.Sources _,
           Depot.ClosedAheadReply _,
           Depot.ClockState _ ->
           throw new IllegalStateException("the reply to another call: " + reply);

@@ -11,6 +11,9 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.Recount;
+import dev.tallymark.depot.SourceOffset;
+import dev.tallymark.depot.SourceState;
+import dev.tallymark.depot.SourceStep;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -109,6 +112,26 @@ class ApiTest {
   private Address address = new Address("", 0);
 
   private final class EndlessDepot implements Depot {
+    @Override
+    public void changeSources(SourceState change, Consumer<Reply> done) {
+      done.accept(new Overloaded());
+    }
+
+    @Override
+    public void appendFromSource(
+        SourceStep step, int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+      done.accept(new Overloaded());
+    }
+
+    @Override
+    public void closeAfter(
+        Map<String, SourceOffset> offsets,
+        long through,
+        List<Integer> streams,
+        Consumer<Reply> done) {
+      done.accept(new Overloaded());
+    }
+
     @Override
     public void recount(
         int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done) {

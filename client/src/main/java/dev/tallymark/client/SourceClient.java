@@ -1,0 +1,128 @@
+package dev.tallymark.client;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The calls of a program that feeds a depot from partitioned logs, such as Kafka's. The depot keeps
+ * the offsets, by the partitions' names, and stores them together with the facts.
+ */
+public final class SourceClient {
+  /** The status of a {@link Refused} call that relied on offsets which the depot lacks. */
+  public static final int DEPOT_IS_BEHIND = 412;
+
+  /**
+   * @param epoch of the leader that wrote the record before the offset, or -1
+   * @param mark the latest that those records have declared complete, or {@code Long.MIN_VALUE}
+   */
+  public record Offset(String topicId, int epoch, long offset, long mark) {}
+
+  /** What came of an append. Positions are those in its list of facts. */
+  public sealed interface Outcome {
+    record Stored(List<Integer> keptLate) implements Outcome {}
+
+    /** Nothing was stored, because of these facts. Others may be refused at the next try. */
+    record Rejected(SortedMap<Integer, String> reasons) implements Outcome {}
+  }
+
+  private final Nodes nodes;
+
+  SourceClient(Nodes nodes) {
+    this.nodes = nodes;
+  }
+
+  /** The schema, with every column that was added before this call. */
+  public JsonNode confirmedSchema() throws IOException, InterruptedException {
+    return nodes.call("GET", "/v1/schema?confirm=true", "");
+  }
+
+  /** Those of all the depot's sources. */
+  public Map<String, Offset> offsets() throws IOException, InterruptedException {
+    var offsets = new TreeMap<String, Offset>();
+    nodes
+        .call("GET", "/v1/sources", "")
+        .path("offsets")
+        .forEachEntry(
+            (partition, json) ->
+                offsets.put(
+                    partition,
+                    new Offset(
+                        json.required("topic_id").stringValue(),
+                        json.required("epoch").intValue(),
+                        json.required("offset").longValue(),
+                        json.path("mark").asLong(Long.MIN_VALUE))));
+    return offsets;
+  }
+
+  /** Sets them whatever they were, which may skip records. */
+  public void reset(Map<String, Offset> offsets) throws IOException, InterruptedException {
+    nodes.call("PUT", "/v1/sources", object().set("offsets", json(offsets)).toString());
+  }
+
+  public Optional<String> note(String name) throws IOException, InterruptedException {
+    return nodes.call("GET", "/v1/sources", "").path("ids").path(name).stringValueOpt();
+  }
+
+  /** An empty text removes the note. */
+  public void setNote(String name, String text) throws IOException, InterruptedException {
+    nodes.call("PUT", "/v1/sources", object().put("source", name).put("id", text).toString());
+  }
+
+  /**
+   * Stores the facts, each a JSON object on one line, and the offsets {@code reached}, or neither.
+   * The depot must have at least the offsets {@code after}.
+   */
+  public Outcome append(
+      String stream,
+      List<String> facts,
+      DepotClient.Late policy,
+      Map<String, Offset> after,
+      Map<String, Offset> reached)
+      throws IOException, InterruptedException {
+    String path =
+        "/v1/facts/%s?offsets=true%s"
+            .formatted(stream, policy == DepotClient.Late.KEEP ? "&late=keep" : "");
+    ObjectNode step = object().set("after", json(after)).set("reached", json(reached));
+    try {
+      JsonNode reply = nodes.call("POST", path, step + "\n" + String.join("\n", facts));
+      return new Outcome.Stored(reply.path("late").valueStream().map(JsonNode::intValue).toList());
+    } catch (Refused e) {
+      return new Outcome.Rejected(Offer.reasonsByLine(e));
+    }
+  }
+
+  /** Closes the streams, if the depot has at least the offsets {@code after}. */
+  public void closeThrough(long time, List<String> streams, Map<String, Offset> after)
+      throws IOException, InterruptedException {
+    ObjectNode body = object().put("through", time).set("after", json(after));
+    streams.forEach(body.putArray("streams")::add);
+    nodes.call("POST", "/v1/close", body.toString());
+  }
+
+  private static ObjectNode json(Map<String, Offset> offsets) {
+    ObjectNode all = object();
+    offsets.forEach(
+        (partition, offset) -> {
+          ObjectNode one =
+              all.putObject(partition)
+                  .put("topic_id", offset.topicId)
+                  .put("epoch", offset.epoch)
+                  .put("offset", offset.offset);
+          if (offset.mark != Long.MIN_VALUE) {
+            one.put("mark", offset.mark);
+          }
+        });
+    return all;
+  }
+
+  private static ObjectNode object() {
+    return JsonMapper.shared().createObjectNode();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tallymark.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.client.DepotClient;
+import dev.tallymark.input.BadInput;
+import dev.tallymark.input.Field;
+import dev.tallymark.input.Fields;
+import dev.tallymark.input.IsoTime;
+import dev.tallymark.input.JsonRecord;
+import dev.tallymark.input.Row;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Tells what the records of one stream hold. A depot names only the first malformed line of a call,
+ * so all such records are found here. What must be asked of the depot is asked once for a batch.
+ */
+final class RecordReader {
+  sealed interface Content {}
+
+  record Fact(String line) implements Content {}
+
+  record Mark(long through) implements Content {}
+
+  record Bad(String why) implements Content {}
+
+  record Read(ConsumerRecord<byte[], byte[]> record, Content content) {}
+
+  // The limits of POST /v1/facts.
+  private static final int MAX_LINE_BYTES = 1 << 20;
+  private static final long MAX_CLOCK = 1L << 53;
+  private static final Duration MAX_AHEAD = Duration.ofDays(1);
+
+  private final DepotClient depot;
+  private final String depotName;
+  private final String stream;
+  private final Fields fields;
+  private final int owner;
+  private final int clock;
+
+  // These two are of the batch that is being read.
+  private boolean askedForColumns;
+  private boolean askedForTime;
+
+  private long latestMark = Long.MIN_VALUE;
+
+  RecordReader(DepotClient depot, JsonNode schema, String stream, List<String> ignored) {
+    this.depot = depot;
+    this.stream = stream;
+    depotName = schema.path("depot").asString();
+    JsonNode columns = columnsIn(schema);
+    fields = new Fields(Field.listOf(columns), ignored, this::newColumns);
+    List<String> roles = columns.valueStream().map(it -> it.path("role").asString("")).toList();
+    owner = roles.indexOf("owner");
+    clock = roles.indexOf("clock");
+  }
+
+  List<Read> read(Iterable<ConsumerRecord<byte[], byte[]>> batch)
+      throws IOException, InterruptedException {
+    askedForColumns = false;
+    askedForTime = false;
+    var all = new ArrayList<Read>();
+    for (var record : batch) {
+      Header mark = record.headers().lastHeader(KafkaSource.MARK);
+      boolean isEmpty = record.value() == null || record.value().length == 0;
+      if (mark != null) {
+        all.add(new Read(record, isEmpty ? mark(mark) : new Bad("A mark has no value.")));
+      } else {
+        all.add(new Read(record, isEmpty ? new Bad("It is empty.") : fact(record.value())));
+      }
+    }
+    return all;
+  }
+
+  private Content fact(byte[] value) throws IOException {
+    try {
+      Row row = JsonRecord.read(value, fields);
+      if (row.value(owner) instanceof String name && !name.equals(depotName)) {
+        return new Bad("It is another depot's fact, and this is " + depotName + ".");
+      }
+      if (row.value(clock) instanceof Long time && (time > MAX_CLOCK || time < -MAX_CLOCK)) {
+        return new Bad("Its clock is more than 2^53 ms from 1970.");
+      }
+      String line = fields.json(row);
+      if (line.length() > MAX_LINE_BYTES / 3 && line.getBytes(UTF_8).length > MAX_LINE_BYTES) {
+        return new Bad("It is longer than " + MAX_LINE_BYTES + " bytes.");
+      }
+      return new Fact(line);
+    } catch (BadInput e) {
+      return new Bad("It " + e.reason() + ".");
+    }
+  }
+
+  private Content mark(Header header) throws InterruptedException {
+    OptionalLong time = time(header.value() == null ? "" : new String(header.value(), UTF_8));
+    if (time.isEmpty()) {
+      return new Bad("A mark's header is a time, in decimal milliseconds or ISO 8601.");
+    }
+    if (time.getAsLong() > latestMark && !askedForTime) {
+      askedForTime = true;
+      boolean followsTimeOfDay =
+          DepotRetries.get(depot::schema).path("fleet_clock").asString("").equals("wall");
+      latestMark =
+          followsTimeOfDay
+              ? DepotRetries.get(depot::clock).required("now").longValue() + MAX_AHEAD.toMillis()
+              : Long.MAX_VALUE;
+    }
+    // Taken, it would let closes overtake this partition until that time.
+    return time.getAsLong() > latestMark
+        ? new Bad("The mark is over a day ahead of the depot's time.")
+        : new Mark(time.getAsLong());
+  }
+
+  private static OptionalLong time(String text) {
+    try {
+      return OptionalLong.of(Long.parseLong(text));
+    } catch (NumberFormatException _) {
+      return IsoTime.parse(text);
+    }
+  }
+
+  /** A column that was added before the batch was polled is in the reply. */
+  private List<Field> newColumns() throws InterruptedIOException {
+    if (askedForColumns) {
+      return List.of();
+    }
+    askedForColumns = true;
+    try {
+      return Field.listOf(columnsIn(DepotRetries.get(depot.source()::confirmedSchema)));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private JsonNode columnsIn(JsonNode schema) {
+    return schema
+        .path("streams")
+        .valueStream()
+        .filter(one -> one.path("name").asString().equals(stream))
+        .findFirst()
+        .orElseThrow(() -> new Stop("The depot's schema has no stream `" + stream + "`."))
+        .path("columns");
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tallymark.connect;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.client.SourceClient;
+import dev.tallymark.client.SourceClient.Offset;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How far the depot has acknowledged each partition. It begins from the offsets in the depot's log,
+ * and the depot checks it at every append and close.
+ */
+final class SourceProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceProgress.class);
+
+  private final SourceClient depot;
+  private final String group;
+  private final Pattern ownName;
+  private final Map<TopicPartition, Offset> acknowledged = new HashMap<>();
+
+  /** As of each partition's last fact. A depot that rests stores no offsets without facts. */
+  private final Map<TopicPartition, Offset> reliedOn = new HashMap<>();
+
+  SourceProgress(SourceClient depot, String group) {
+    this.depot = depot;
+    this.group = group;
+    ownName = Pattern.compile(Pattern.quote(group) + "/([^/]+)/(\\d{1,9})");
+  }
+
+  /**
+   * Takes up some partitions where the depot has them. One that it does not know begins at 0, and
+   * not at the earliest that is left, since Kafka may have deleted records.
+   *
+   * @param resets offsets that the operator has chosen. They are written to the depot first, and
+   *     accept the loss of an earlier topic of that name.
+   */
+  void load(
+      Set<TopicPartition> partitions,
+      Function<String, String> topicIds,
+      Map<TopicPartition, Long> resets)
+      throws InterruptedException {
+    Map<TopicPartition, Offset> held = heldByDepot();
+    var changed = new HashMap<TopicPartition, Offset>();
+    for (String topic : partitions.stream().map(TopicPartition::topic).distinct().toList()) {
+      String id = topicIds.apply(topic);
+      boolean isReset = resets.keySet().stream().anyMatch(it -> it.topic().equals(topic));
+      held.forEach(
+          (partition, offset) -> {
+            if (partition.topic().equals(topic) && !offset.topicId().equals(id)) {
+              if (!isReset) {
+                throw madeAgain(topic);
+              }
+              changed.put(partition, bare(id, 0));
+            }
+          });
+    }
+    resets.forEach(
+        (partition, to) -> changed.put(partition, bare(topicIds.apply(partition.topic()), to)));
+    if (!changed.isEmpty()) {
+      LOG.warn("the group's offsets were reset, so the source goes on from {}", resets);
+      DepotRetries.run(() -> depot.reset(named(changed)));
+      held.putAll(changed);
+    }
+    for (TopicPartition partition : partitions) {
+      if (held.get(partition) instanceof Offset offset) {
+        advance(partition, offset, true);
+      } else {
+        advance(partition, bare(topicIds.apply(partition.topic()), 0), false);
+      }
+    }
+  }
+
+  private Map<TopicPartition, Offset> heldByDepot() throws InterruptedException {
+    var held = new HashMap<TopicPartition, Offset>();
+    DepotRetries.get(depot::offsets)
+        .forEach(
+            (name, offset) -> {
+              Matcher parts = ownName.matcher(name);
+              if (parts.matches()) {
+                held.put(
+                    new TopicPartition(parts.group(1), Integer.parseInt(parts.group(2))), offset);
+              }
+            });
+    return held;
+  }
+
+  private static Offset bare(String topicId, long offset) {
+    return new Offset(topicId, -1, offset, Long.MIN_VALUE);
+  }
+
+  static Stop madeAgain(String topic) {
+    return new Stop(
+        topic
+            + " was deleted and made again, or this is another Kafka, so facts may be lost. To go on without them, reset the group's offsets to the earliest.");
+  }
+
+  Set<TopicPartition> partitions() {
+    return Set.copyOf(acknowledged.keySet());
+  }
+
+  Offset of(TopicPartition partition) {
+    return requireNonNull(acknowledged.get(partition));
+  }
+
+  boolean isReliedOn(TopicPartition partition) {
+    return reliedOn.containsKey(partition);
+  }
+
+  void advance(TopicPartition partition, Offset offset, boolean followsFacts) {
+    acknowledged.put(partition, offset);
+    if (followsFacts) {
+      reliedOn.put(partition, offset);
+    }
+  }
+
+  /** What the depot must have of these partitions, if it has every fact that it acknowledged. */
+  Map<String, Offset> reliedOn(Collection<TopicPartition> partitions) {
+    var some = new HashMap<TopicPartition, Offset>();
+    for (TopicPartition partition : partitions) {
+      if (reliedOn.get(partition) instanceof Offset offset) {
+        some.put(partition, offset);
+      }
+    }
+    return named(some);
+  }
+
+  /** By the names that they have at the depot. */
+  Map<String, Offset> named(Map<TopicPartition, Offset> offsets) {
+    var byName = new HashMap<String, Offset>();
+    offsets.forEach(
+        (it, offset) -> byName.put(group + "/" + it.topic() + "/" + it.partition(), offset));
+    return byName;
+  }
+
+  /** {@code Long.MIN_VALUE} until every partition has had a mark. */
+  long leastMark() {
+    return acknowledged.values().stream().mapToLong(Offset::mark).min().orElse(Long.MIN_VALUE);
+  }
+
+  /** Every partition must then be loaded again. */
+  void forget() {
+    acknowledged.clear();
+    reliedOn.clear();
+  }
+}
