@@ -2,6 +2,8 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Schema;
@@ -72,6 +74,10 @@ final class Judge {
 
   private long expiries;
 
+  /** The catalog's version when a subscriber was last told that its state is lost. */
+  private long lostByVersion;
+
+
   Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
 
@@ -97,6 +103,7 @@ final class Judge {
   void suspended(String reason) {
     if (Lacks.isLoss(reason)) {
       cluster.copies().checkLoss(reason, program);
+      lostByVersion = cluster.newestFleet().version();
       return;
     }
     if (reason.startsWith(Planned.Unusable.OTHER_VERSION)
@@ -116,11 +123,34 @@ final class Judge {
 
   void expired(long through) {
     Violation.check(
-        through < program.since() || seals.mayHaveExpired(through),
+        through < program.since() || seals.mayHaveExpired(through) || wasRebuiltAfter(through),
         "no answer expires before its time",
         through,
         program);
     expiries++;
+  }
+
+  /** Whether it lost its answers after a write-off, and some run has gone on from just then. */
+  private boolean wasRebuiltAfter(long through) {
+    return mayHaveLostAnswers()
+        && cluster.fleets().values().stream()
+            .flatMap(Fleet::restartable)
+            .anyMatch(run -> run.origin() == program.origin() && run.resumedFrom() == through);
+  }
+
+  /** Whether it has lost its state or its answers, and the facts for a new run are written off. */
+  boolean needsTheOperator() {
+    Fleet fleet = cluster.newestFleet();
+    return fleet
+        .restartable()
+        .filter(run -> run.origin() == program.origin())
+        .anyMatch(
+            run ->
+                !WrittenOffSites.of(fleet).forgottenBy(run).isEmpty()
+                    || (run.id() <= lostByVersion
+                        && MissingFacts.ofRun(fleet, run.origin(), program.since())
+                            .filter(MissingFacts::areWrittenOff)
+                            .isPresent()));
   }
 
   long expiries() {

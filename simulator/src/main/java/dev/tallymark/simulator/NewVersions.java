@@ -170,6 +170,10 @@ final class NewVersions {
   }
 
   private boolean mayKeepFromStarting(String reason) {
+    if (reason.contains("written off")) {
+      return cluster.depots().keySet().stream()
+          .anyMatch(depot -> reason.contains(depot) && cluster.isWrittenOff(depot));
+    }
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());

@@ -42,6 +42,7 @@ public final class Simulation {
   private static final long PATIENCE_MILLIS = 60_000;
 
   private static final long LOOK_MILLIS = 100;
+  private static final long STRANDED_MILLIS = 15_000;
 
   /** The busiest of 8,500 seeds with up to six depots took 430,000 in all. */
   private static final long MAX_STEPS_A_DEPOT = 1_000_000;
@@ -67,6 +68,7 @@ public final class Simulation {
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
+  private final Map<Long, Long> strandedLooks = new TreeMap<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final SortedMap<String, Long> seen = new TreeMap<>();
 
@@ -759,7 +761,21 @@ public final class Simulation {
         throw new Violation(
             promise, Stream.concat(leftOver.get().limit(4), unwell().limit(4)).toArray());
       }
+      removeStrandedPrograms();
       world.run(LOOK_MILLIS);
+    }
+  }
+
+  /** As the runbook says, once a program has had ample time to go on by itself. */
+  private void removeStrandedPrograms() {
+    for (Judge judge : judges) {
+      if (!judge.mayHaveLostAnswers() || !judge.needsTheOperator()) {
+        strandedLooks.remove(judge.program().origin());
+      } else if (strandedLooks.merge(judge.program().origin(), 1L, Long::sum) == STRANDED_MILLIS / LOOK_MILLIS) {
+        tell(judge.program().name() + " cannot be rebuilt without the site that is written off");
+        seen.merge("programs stranded by a write-off", 1L, Long::sum);
+        operator.after(0, new Change.RemoveProgram(judge.program().origin()), _ -> {});
+      }
     }
   }
 

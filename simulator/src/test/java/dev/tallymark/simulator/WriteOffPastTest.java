@@ -2,6 +2,13 @@ package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -54,25 +61,51 @@ class WriteOffPastTest {
 
   /** No disk is left that has the count, or the facts behind it. */
   @Test
-  @KnownBug("the count that was delivered")
-  void andItOutlastsTheLossOfEveryTallyDisk() {
-    Deployment program = countBothSitesAndWriteOneOff();
-    loseEveryTallyDisk();
-
-    assertThat(admin.rowsAt("t2", program))
-        .as("the count that was delivered")
-        .containsExactly("2 v1");
-  }
-
-  @Test
-  void theCountThatTakesItsPlaceIsLabeledAndIsNotSentToASubscriberThatResumes() {
+  void afterTheLossOfEveryTallyDiskItIsAnnouncedAsGoneAndLaterCountsCome() {
     Deployment program = countBothSitesAndWriteOneOff();
     String cursor = fleet.events("t2", program, Optional.empty()).getLast().cursor();
     loseEveryTallyDisk();
+    fleet.scans(List.of("C", "D", "E"), "d000", 5 * HOUR, "arrive");
+    fleet.close(7 * HOUR, "d000");
+    fleet.world.run(30_000);
 
-    assertThat(ScriptedFleet.rowsOf(fleet.events("t2", program, Optional.of(cursor)))).isEmpty();
-    assertThat(WriteOffTest.labelsOf(fleet.events("t2", program, Optional.empty())).values())
-        .containsExactly(List.of("d001"));
+    for (String node : TALLIES) {
+      assertThat(fleet.events(node, program, Optional.empty()))
+          .hasExactlyElementsOfTypes(Tally.Expired.class, Tally.Answer.class, Tally.Progress.class);
+      assertThat(admin.rowsAt(node, program)).containsExactly("3 v1");
+    }
+    assertThat(ScriptedFleet.rowsOf(fleet.events("t2", program, Optional.of(cursor))))
+        .containsExactly(List.of(3L, 5 * HOUR));
+  }
+
+  @Test
+  void aShardThatIsRebuiltGoesOnFromAProgressBeyondTheLostFacts() {
+    Deployment program = countBothSitesAndWriteOneOff();
+    fleet.scans(List.of("C", "D", "E"), "d000", 5 * HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    loseBothTwins();
+    fleet.close(7 * HOUR, "d000");
+    fleet.world.run(30_000);
+
+    TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1", "3 v1"));
+  }
+
+  @Test
+  void aShardThatIsRebuiltWhileItNeedsTheLostFactsRaisesNoFalseAlert() {
+    Deployment missing = admin.deploy("missing", ScriptedFleet.example("missing"));
+    fleet.scan("A", "d000", 2_000, "arrive");
+    fleet.scan("A", "d001", 3_000, "delivered");
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.settle();
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    writeOff();
+    loseBothTwins();
+    fleet.close(40 * HOUR, "d000");
+    fleet.world.run(30_000);
+
+    List<Tally.Event> events = fleet.events("t0", missing, Optional.empty());
+    assertThat(ScriptedFleet.rowsOf(events)).isEmpty();
+    assertThat(events.getLast()).asString().contains("facts of d001 that are written off");
   }
 
   @Test
@@ -143,22 +176,24 @@ class WriteOffPastTest {
   }
 
   @Test
-  void aProgramThatIsEvaluatedAfreshGivesNothingBelowItsProgress() {
-    Deployment program = admin.deploy("scans", COUNT);
-    fleet.scan("A", "d000", 2_000, "arrive");
-    fleet.scan("B", "d001", 2_000, "arrive");
-    fleet.close(2 * HOUR, "d000", "d001");
-    fleet.world.run(20_000);
-    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
-    writeOff();
-    WrittenOffSites lost = WrittenOffSites.of(fleet.catalog.fleet());
-    assertThat(lost.missedBy(program, 2 * HOUR)).containsExactly("d001");
-    assertThat(lost.missedBy(program, 2 * HOUR + 1)).isEmpty();
+  void aProgramIsNotEvaluatedAfreshUntilItsLookBackHasPassedTheLostFacts() {
+    Deployment program = countBothSitesAndWriteOneOff();
+    String longer = COUNT.replace("1h", "4h");
+    for (Change afresh :
+        List.of(
+            new Change.ResumeProgram(program.id(), 2, Optional.empty()),
+            new Change.SetPriority(program.id(), Lane.BACKGROUND, Optional.empty()))) {
+      assertThat(Transition.of(fleet.catalog.fleet(), afresh).outcome())
+          .isEqualTo(Catalog.Outcome.REFUSED);
+    }
+    assertThat(admin.replace(program, longer, 3 * HOUR))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class)
+        .asString()
+        .contains("of d001 with a clock up to 7200000 are written off");
+    assertThat(MissingFacts.ofRun(fleet.catalog.fleet(), program.origin(), 2 * HOUR)).isPresent();
+    assertThat(MissingFacts.ofRun(fleet.catalog.fleet(), program.origin(), 2 * HOUR + 1)).isEmpty();
 
-    fleet.catalog.apply(new Change.ResumeProgram(program.id(), 2, Optional.empty()));
-    fleet.world.run(20_000);
-
-    assertThat(lost.missedBy(admin.now("scans"), 0)).isEmpty();
+    assertThat(admin.replace(program, longer, 24 * HOUR)).isInstanceOf(ReplaceOutcome.Done.class);
     TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1"));
   }
 
@@ -188,6 +223,13 @@ class WriteOffPastTest {
     writeOff();
     assertThat(admin.rowsAt("t2", program)).containsExactly("2 v1");
     return program;
+  }
+
+  private void loseBothTwins() {
+    fleet.settle();
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).wipe());
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    fleet.world.run(60_000);
   }
 
   private void loseEveryTallyDisk() {

@@ -114,9 +114,30 @@ class WriteOffTest {
     fleet.wipeAndStart("t1");
     fleet.world.run(30_000);
 
-    assertThat(labels("t1", missing))
+    assertThat(labels("t1", later))
         .containsEntry(EARLY, List.of("d001"))
         .containsEntry(LOST, List.of("d001"));
+    assertThat(labels("t1", missing)).as("answers that had rested on the site's facts").isEmpty();
+  }
+
+  @Test
+  void aSecondWriteOffStopsNoProgram() {
+    var three = new ScriptedFleet(3, 2, 2);
+    Deployment program = three.deploy("missing", ScriptedFleet.example("missing"));
+    three.scan("early", "d000", HOUR, "arrive");
+    three.close(2 * HOUR, "d000", "d001", "d002");
+    for (String depot : List.of("d001", "d002")) {
+      three.world.run(20_000);
+      site(depot).forEach(node -> three.member(node).crash());
+      three.catalog.apply(new Change.WriteOffSite(depot, "fire", "admin"));
+      three.world.run(20_000);
+      List.of("t0", "t1").forEach(node -> three.tally(node).powerCut());
+      List.of("t0", "t1").forEach(node -> three.tally(node).start());
+    }
+    three.close(26 * HOUR, "d000");
+    three.world.run(20_000);
+
+    assertThat(three.answers("t0", program)).containsExactly(EARLY);
   }
 
   /** How long a twin keeps rows that no program needs is up to that twin, so none may read them. */

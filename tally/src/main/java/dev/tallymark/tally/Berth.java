@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -254,16 +255,16 @@ final class Berth {
     }
     lacks.lasting(host.clock().steadyMillis()).ifPresent(proveNeedless);
     Losses.cures(fleet, lacks.lost()).forEach(propose);
+    Losses.withMissingFacts(fleet, lacks.lost()).stream()
+        .filter(run -> MissingFacts.ofRun(fleet, run).orElseThrow().areWrittenOff())
+        .forEach(resume);
     repair.look(
         running.isSettled() ? running.suspendedAlone() : List.of(),
         running.isSettled() && running.refusesSomebody(),
         twins());
     List<Long> overdue = repair.takeOverdue();
-    // A fresh evaluation would lack what a site that is written off had sent.
-    if (fleet.sites().values().stream().noneMatch(Site::isWrittenOff)) {
-      Losses.cures(fleet, overdue).forEach(propose);
-      Losses.partlyExpired(fleet, overdue).forEach(resume);
-    }
+    Losses.cures(fleet, overdue).forEach(propose);
+    Losses.withMissingFacts(fleet, overdue).forEach(resume);
     List<Long> kept = running.keptInCheckpoint();
     List<Long> wanted = kept.stream().filter(overdue::contains).toList();
     if (!wanted.isEmpty()) {
@@ -399,9 +400,8 @@ final class Berth {
 
   /** The programs whose state the depots' logs can no longer give. */
   private List<String> irreplaceable() {
-    boolean lostASite = fleet.sites().values().stream().anyMatch(Site::isWrittenOff);
     return fleet.programs().values().stream()
-        .filter(program -> lostASite || !fleet.retention().hasAllSince(program.since()))
+        .filter(program -> MissingFacts.ofRun(fleet, program).isPresent())
         .map(Deployment::name)
         .toList();
   }

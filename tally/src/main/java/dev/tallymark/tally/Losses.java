@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -22,20 +23,20 @@ final class Losses {
     return fleet
         .restartable()
         .filter(program -> ids.contains(program.id()))
-        .filter(program -> fleet.retention().hasAllSince(program.since()))
+        .filter(program -> MissingFacts.ofRun(fleet, program).isEmpty())
         .limit(CURES_AT_ONCE)
         .<Change>map(program -> new Change.ResumeProgram(program.id(), program.quotas()))
         .toList();
   }
 
   /** Those of them that can go on only from their last progress, if at all. */
-  static List<Deployment> partlyExpired(Fleet fleet, Collection<Long> lost) {
+  static List<Deployment> withMissingFacts(Fleet fleet, Collection<Long> lost) {
     return lost.isEmpty()
         ? List.of()
         : fleet
             .restartable()
             .filter(program -> lost.contains(program.id()))
-            .filter(program -> !fleet.retention().hasAllSince(program.since()))
+            .filter(program -> MissingFacts.ofRun(fleet, program).isPresent())
             .toList();
   }
 }

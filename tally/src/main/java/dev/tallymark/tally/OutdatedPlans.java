@@ -108,11 +108,9 @@ final class OutdatedPlans {
 
   private void replan() {
     Fleet fleet = catalog.current();
-    WrittenOffSites lost = WrittenOffSites.of(fleet);
     List<Deployment> runs =
         fleet.restartable().filter(run -> outdated.contains(Planning.of(run))).toList();
     for (Deployment run : runs) {
-      if (lost.missedBy(run, run.since()).isEmpty()) {
         restarts.replan(
             run,
             this::needsNoSilentDepot,
@@ -121,9 +119,6 @@ final class OutdatedPlans {
                     run,
                     "the facts that it needs have expired or are at a depot that has left and is"
                         + " off, or the catalog is full"));
-      } else {
-        warnOnce(run, "it would lose what it knows from a site that is written off");
-      }
     }
     if (runs.isEmpty()) {
       outdated.clear();

@@ -1,5 +1,10 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import java.util.function.LongConsumer;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.seal.Time;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -68,23 +73,62 @@ final class ProgramRestarts {
                 program.startAfter(progress),
                 compiled ->
                     propose(
+                        program,
                         compiled.filter(couldRun),
                         plan -> Optional.of(new Change.ReplanProgram(program.id(), plan)),
                         done)),
         whenRefused);
   }
 
-  /** For a program that one twin lacks and cannot copy, and whose first facts have expired. */
+  /**
+   * For a program that a twin lacks and cannot copy, and whose first facts are missing. If no node
+   * has any of its progress either, it goes on with the first answers that need no lost site.
+   */
   void resume(Deployment program) {
-    attempt(
-        program,
+    Restart restart =
         afresh(
             program,
             compiled ->
                 Optional.of(
                     new Change.ResumeProgram(
-                        program.id(), program.quotas(), Optional.of(compiled)))),
+                        program.id(), program.quotas(), Optional.of(compiled))));
+    attempt(
+        program,
+        (progress, done) -> {
+          if (progress <= program.requestedStart().start()
+              && MissingFacts.ofRun(catalog.current(), program).orElse(null)
+                  instanceof MissingFacts missing
+              && missing.areWrittenOff()) {
+            findStartBeyond(program, missing.through(), 0, start -> restart.from(start, done));
+          } else {
+            restart.from(progress, done);
+          }
+        },
         () -> {});
+  }
+
+  /**
+   * Finds a start that reads no fact up to {@code lost}, or any if the look-back has no bound. The
+   * step doubles, since the look-back of a fixed window moves only at that window's end.
+   */
+  private void findStartBeyond(Deployment program, long lost, long step, LongConsumer then) {
+    StartPoint start = program.startAfter(lost + step);
+    plans.compile(
+        program,
+        start,
+        compiled -> {
+          long earliest = compiled.map(it -> it.lookBack().earliest()).orElse(Time.NEVER);
+          boolean canMove = earliest >= -LookBack.LAST_CLOCK && start.start() >= lost + step;
+          if (canMove && earliest <= lost) {
+            findStartBeyond(program, lost, step + Math.max(step, lost + 1 - earliest), then);
+          } else {
+            then.accept(start.start());
+          }
+        });
+  }
+
+  private Optional<MissingFacts> missingFacts(Deployment program, CompiledProgram plan) {
+    return MissingFacts.ofRun(catalog.current(), program.origin(), plan.lookBack().earliest());
   }
 
   /** For a program whose run goes on from answers that no node has any more. */
@@ -111,7 +155,7 @@ final class ProgramRestarts {
   private Restart afresh(Deployment program, Function<CompiledProgram, Optional<Change>> toChange) {
     return (progress, done) ->
         plans.compile(
-            program, program.startAfter(progress), compiled -> propose(compiled, toChange, done));
+            program, program.startAfter(progress), compiled -> propose(program, compiled, toChange, done));
   }
 
   private void attempt(Deployment program, Restart restart, Runnable whenRefused) {
@@ -136,13 +180,14 @@ final class ProgramRestarts {
   }
 
   private void propose(
+      Deployment program,
       Optional<CompiledProgram> compiled,
       Function<CompiledProgram, Optional<Change>> toChange,
       Consumer<Catalog.Outcome> done) {
     Optional<Change> change = compiled.flatMap(toChange);
     if (change.isEmpty()) {
       done.accept(compiled.isEmpty() ? Catalog.Outcome.REFUSED : Catalog.Outcome.UNKNOWN);
-    } else if (catalog.current().retention().hasAllSince(compiled.get().lookBack().earliest())) {
+    } else if (missingFacts(program, compiled.get()).isEmpty()) {
       catalog.propose(change.get(), done);
     } else {
       done.accept(Catalog.Outcome.REFUSED);

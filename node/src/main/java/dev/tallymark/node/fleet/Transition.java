@@ -249,7 +249,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition evaluateAfresh(
       Fleet fleet, Deployment held, int quotas, ProgramOptions options, long reign) {
     long since = options.lookBack().map(LookBack::earliest).orElse(held.since());
-    if (!fleet.retention().hasAllSince(since)) {
+    if (MissingFacts.ofRun(fleet, held.origin(), since).isPresent()) {
       return unchanged(fleet, false);
     }
     var program =

@@ -121,7 +121,7 @@ final class VersionChanges {
             .allMatch(one -> examined.contains(one.id()) || !one.mayRead(table.relation()));
   }
 
-  /** Empty if a run that is to go on has gone, or if a new one needs facts that have expired. */
+  /** Empty if a run that is to go on has gone, or if a new one needs facts that are missing. */
   private static Optional<Deployment> numbered(
       Deployment draft, List<Deployment> running, Fleet fleet, AtomicLong ids, long reign) {
     var runs = new ArrayList<Deployment>();
@@ -129,7 +129,7 @@ final class VersionChanges {
       Optional<Deployment> made =
           run.id() == Deployment.NO_ID
               ? Optional.of(run)
-                  .filter(_ -> fleet.retention().hasAllSince(run.since()))
+                  .filter(_ -> MissingFacts.ofRun(fleet, run).isEmpty())
                   .filter(
                       _ -> !fleet.revisions().hasDroppedAny(run.startPoint().scope().allTables()))
                   .map(_ -> run.withId(ids.incrementAndGet(), reign))

@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import java.util.stream.IntStream;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.TreeMap;
  *
  * @param round the version of the catalog at which its last round began
  * @param holds whether a round has ended since it began. From then on the site is closed for ever.
+ * @param survived what the twins still have of its log. It falls if a shard loses both of them.
+ * @param survivedAtFirst the same when it came to hold
  */
 public record WriteOff(
     String reason,
@@ -22,7 +26,11 @@ public record WriteOff(
     long round,
     List<Choice> choices,
     boolean holds,
-    Map<Lane, SurvivingCloses> survived) {
+    Map<Lane, SurvivingCloses> survived,
+    Map<Lane, SurvivingCloses> survivedAtFirst) {
+  private static final int HOLDS = 1;
+  private static final int HAS_FALLEN = 2;
+
   /** {@code token} is the random name of the chosen checkpoint, and of all that descend from it. */
   public record Choice(Lane lane, int shard, long token) {}
 
@@ -37,36 +45,72 @@ public record WriteOff(
     return choices.size() == shards * Lane.BY_PRIORITY.size();
   }
 
+  /** The latest close of the site that any lane has had. */
+  public long lostThrough() {
+    return survivedAtFirst.values().stream()
+        .flatMap(closes -> closes.through().stream())
+        .max(Long::compare)
+        .orElse(Time.NEVER);
+  }
+
+  /** Programs with a later origin have had nothing from the site. */
+  long lastProgram() {
+    return survivedAtFirst.values().stream()
+        .mapToLong(SurvivingCloses::lastProgram)
+        .min()
+        .orElse(round);
+  }
+
+  /** Whether this run had facts of the site, and some shard has since been rebuilt without them. */
+  boolean isForgottenBy(Deployment run) {
+    return survivedAtFirst.get(run.priority()) instanceof SurvivingCloses had
+        && survived.get(run.priority()) instanceof SurvivingCloses has
+        && IntStream.range(0, had.through().size())
+            .filter(stream -> run.since() <= had.of(run.id(), stream))
+            .anyMatch(stream -> has.of(run.id(), stream) < had.of(run.id(), stream));
+  }
+
   WriteOff inRound(long newRound, List<Choice> made) {
-    return new WriteOff(reason, by, newRound, made, holds, survived);
+    return new WriteOff(reason, by, newRound, made, holds, survived, survivedAtFirst);
   }
 
   WriteOff given(Lane lane, SurvivingCloses reported, boolean ended) {
     var least = new TreeMap<>(survived);
     least.merge(lane, reported, SurvivingCloses::meet);
-    return new WriteOff(reason, by, round, choices, holds || ended, least);
+    return new WriteOff(reason, by, round, choices, holds || ended, least, holds ? survivedAtFirst : least);
   }
 
   void write(Out out) {
     out.text(reason).text(by).natural(round);
     out.list(
         choices, (choice, o) -> choice.lane.write(o).natural(choice.shard).fixed(choice.token));
-    out.flag(holds)
-        .list(survived.entrySet(), (one, o) -> one.getValue().write(one.getKey().write(o)));
+    boolean hasFallen = !survived.equals(survivedAtFirst);
+    writeByLane(survived, out.octet((holds ? HOLDS : 0) | (hasFallen ? HAS_FALLEN : 0)));
+    if (hasFallen) {
+      writeByLane(survivedAtFirst, out);
+    }
   }
 
   static WriteOff read(In in) {
-    var read =
-        new WriteOff(
-            in.text(),
-            in.text(),
-            in.natural(),
-            in.list(_ -> new Choice(Lane.read(in), in.index(), in.fixed())),
-            in.flag(),
-            new TreeMap<>());
+    String reason = in.text();
+    String by = in.text();
+    long round = in.natural();
+    List<Choice> choices = in.list(_ -> new Choice(Lane.read(in), in.index(), in.fixed()));
+    int flags = in.octet();
+    Map<Lane, SurvivingCloses> survived = readByLane(in);
+    Map<Lane, SurvivingCloses> atFirst = (flags & HAS_FALLEN) == 0 ? survived : readByLane(in);
+    return new WriteOff(reason, by, round, choices, (flags & HOLDS) != 0, survived, atFirst);
+  }
+
+  private static void writeByLane(Map<Lane, SurvivingCloses> closes, Out out) {
+    out.list(closes.entrySet(), (one, o) -> one.getValue().write(one.getKey().write(o)));
+  }
+
+  private static Map<Lane, SurvivingCloses> readByLane(In in) {
+    var closes = new TreeMap<Lane, SurvivingCloses>();
     for (int left = in.index(); left > 0; left--) {
-      read.survived.put(Lane.read(in), SurvivingCloses.read(in));
+      closes.put(Lane.read(in), SurvivingCloses.read(in));
     }
-    return read;
+    return closes;
   }
 }

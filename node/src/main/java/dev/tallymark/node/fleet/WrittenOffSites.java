@@ -33,24 +33,12 @@ public record WrittenOffSites(List<Site> sites, int shards) {
         || newest().filter(last -> last.round() >= round && last.hasEnded(shards)).isPresent();
   }
 
-  /**
-   * The sites whose facts a running program may have had, and would need again if it were evaluated
-   * afresh from the facts since that time.
-   */
-  public List<String> missedBy(Deployment run, long since) {
+  /** The sites whose facts this run has had, and has lost with both twins of a shard. */
+  public List<String> forgottenBy(Deployment run) {
     return sites.stream()
-        .filter(site -> mayHaveFed(writeOffOf(site), run, since))
+        .filter(site -> writeOffOf(site).isForgottenBy(run))
         .map(Site::depot)
         .toList();
-  }
-
-  private static boolean mayHaveFed(WriteOff writeOff, Deployment run, long since) {
-    if (!writeOff.holds()
-        || !(writeOff.survived().get(run.priority()) instanceof SurvivingCloses had)) {
-      return true;
-    }
-    long latest = had.through().stream().mapToLong(Long::longValue).max().orElse(Time.NEVER);
-    return run.id() <= had.lastProgram() && since <= latest;
   }
 
   /** The sites from which the need asks more than the program had been sealed. */

@@ -87,12 +87,7 @@ final class PriorityCalls {
       Deployment program,
       Deployment run,
       SwitchedOffSites off) {
-    WrittenOffSites lost = WrittenOffSites.of(session.ask(it -> it.catalog().current()));
-    ObjLongConsumer<Deployment> check =
-        (one, since) -> {
-          requireNone(lost.missedBy(one, since));
-          requireNoneOff(off.awaitedBy(one, since));
-        };
+    ObjLongConsumer<Deployment> check = (one, since) -> requireNoneOff(off.awaitedBy(one, since));
     restarts.requireFacts(
         session,
         program.versionRuns().stream().filter(one -> isFirst && one.priority() != lane).toList(),
@@ -126,15 +121,6 @@ final class PriorityCalls {
       throw Problem.unavailable(
           "the program would stand still until its new run has read facts of %s, which closed ahead or left, and gave no reply. Switch those depots on. Nothing was changed"
               .formatted(String.join(" and ", depots)));
-    }
-  }
-
-  private static void requireNone(List<String> lostSites) {
-    if (!lostSites.isEmpty()) {
-      throw new Problem(
-          422,
-          "Another lane would evaluate it afresh, and lose what it knows from %s, whose facts are written off. So it keeps its priority."
-              .formatted(String.join(" and ", lostSites)));
     }
   }
 

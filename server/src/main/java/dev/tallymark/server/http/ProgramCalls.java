@@ -348,6 +348,7 @@ final class ProgramCalls {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
     Session<Tally> session = managing(exchange, supervisor);
+    RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
     session.<Replacements.Added>await(
         (machines, done) -> machines.role().add(machines.catalog(), change, done),
         added -> {
@@ -356,7 +357,7 @@ final class ProgramCalls {
             throw nameNotFree(change.name(), added.uninformed());
           }
           if (added.failure().isPresent()) {
-            RetentionCalls.requireFactsSince(session, change.since(), adviceOnExpiry(change));
+            RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
             throw new Problem(
                 422,
                 "Its static relations have had several tables, and " + added.failure().get() + ".");
@@ -371,7 +372,7 @@ final class ProgramCalls {
               change.name(), session.ask(machines -> machines.catalog().current()).version());
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
-            RetentionCalls.requireFactsSince(session, change.since(), adviceOnExpiry(change));
+            RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
             throw new Problem(
                 409,
                 "There is no room for this program. " + ProgramQuota.RULES + " Delete some first.");

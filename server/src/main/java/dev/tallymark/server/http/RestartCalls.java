@@ -135,7 +135,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
         later -> {
           long since = later.map(it -> it.lookBack().earliest()).orElse(run.since());
           check.accept(run, since);
-          RetentionCalls.requireFactsSince(session, since, advice(run, adviceOnExpiry));
+          RetentionCalls.requireFactsSince(session, run, since, advice(run, adviceOnExpiry));
           requireFacts(session, runs.subList(0, runs.size() - 1), check, adviceOnExpiry, then);
         });
   }
@@ -163,7 +163,7 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 }
                 if (outcome == Catalog.Outcome.REFUSED) {
                   long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
-                  RetentionCalls.requireFactsSince(session, since, advice(program, adviceOnExpiry));
+                  RetentionCalls.requireFactsSince(session, program, since, advice(program, adviceOnExpiry));
                   throw new Problem(
                       409, "There is no room for its new plan. " + ProgramQuota.RULES);
                 }

@@ -1,5 +1,9 @@
 package dev.tallymark.server.http;
 
+import java.util.Optional;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Retention;
@@ -38,21 +42,35 @@ final class RetentionCalls {
         body -> put(exchange, new Change.Retain(span(body, FACTS), span(body, ANSWERS))));
   }
 
-  /** Refuses a program whose facts are gone. */
-  static void requireFactsSince(Session<Tally> session, long since, String advice) {
-    Retention retention = retention(session);
-    if (!retention.hasAllSince(since)) {
-      String detail =
-          "Facts with a clock up to %d have expired, and this program reads %s. %s"
-              .formatted(
-                  retention.expiredThrough(),
-                  since == Time.NEVER ? "all facts" : "those from " + since,
-                  advice);
-      ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
-      throw new Problem(422, detail)
-          .with("expired_through", retention.expiredThrough())
-          .with("diagnostics", List.of(diagnostic));
+  /** Refuses a new run of this program if facts from that time on are missing. */
+  static void requireFactsSince(Session<Tally> session, Deployment program, long since, String advice) {
+    Fleet fleet = session.ask(machines -> machines.catalog().current());
+    Optional<MissingFacts> missing = MissingFacts.ofRun(fleet, program.origin(), since);
+    if (missing.isPresent()) {
+      throw refusal(missing.get(), since, advice);
     }
+  }
+
+  /** The same for a new program. One whose name is taken starts no run. */
+  static void requireFacts(Session<Tally> session, Change.AddProgram program, String adviceOnExpiry) {
+    Fleet fleet = session.ask(machines -> machines.catalog().current());
+    if (!fleet.programs().containsKey(program.name())
+        && MissingFacts.ofNewProgram(fleet, program).orElse(null) instanceof MissingFacts missing) {
+      String advice = missing.areWrittenOff() ? MissingFacts.ADVICE_ON_WRITE_OFF : adviceOnExpiry;
+      throw refusal(missing, program.since(), advice);
+    }
+  }
+
+  private static Problem refusal(MissingFacts missing, long since, String advice) {
+    String detail =
+        "Facts %s, and this program reads %s. %s"
+            .formatted(
+                missing.describe(), since == Time.NEVER ? "all facts" : "those from " + since, advice);
+    ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
+    Problem problem = new Problem(422, detail).with("diagnostics", List.of(diagnostic));
+    return missing.areWrittenOff()
+        ? problem.with("written_off", missing.writtenOff())
+        : problem.with("expired_through", missing.through());
   }
 
   private void put(Exchange exchange, Change.Retain change) {

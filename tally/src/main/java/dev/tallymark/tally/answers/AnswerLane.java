@@ -2,6 +2,7 @@ package dev.tallymark.tally.answers;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
@@ -194,15 +195,24 @@ public final class AnswerLane {
     return progress;
   }
 
-  /** No node has the answers that would fill this run's gap, and its facts have expired. */
+  /** No node has the answers that would fill this run's gap, and its facts are missing. */
   public void loseEarlierAnswers(long id) {
     if (runs.get(id) instanceof ProgramRun run && run.speaksForProgram() && run.log().hasGap()) {
-      if (followsForgottenVersions(run.program())) {
+      if (followsForgottenVersions(run.program()) || followsLostSite(run)) {
         run.log().expireGap();
       } else {
         run.log().setSuspended(Optional.of(LOST));
       }
     }
+  }
+
+  /** Whether its earlier answers rested on a write-off, and none of them is left to keep. */
+  private boolean followsLostSite(ProgramRun run) {
+    Deployment program = run.program();
+    return run.log().progress() <= program.requestedStart().start()
+        && MissingFacts.ofRun(fleet, program.origin(), program.requestedStart().firstFact())
+            .filter(MissingFacts::areWrittenOff)
+            .isPresent();
   }
 
   /**

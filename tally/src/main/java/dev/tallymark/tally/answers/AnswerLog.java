@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
@@ -87,7 +88,7 @@ final class AnswerLog {
   private long expiredThrough;
   private boolean removed;
   private Function<Need, List<String>> lostSites = _ -> List.of();
-  private boolean anyLost;
+  private long lastWriteOffRound;
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
   private long durableLength;
@@ -159,13 +160,13 @@ final class AnswerLog {
 
   /** {@code id} is the one under which the lane's twins run the program now. */
   void follow(WrittenOffSites lost, Lane lane, long id) {
-    anyLost = !lost.sites().isEmpty();
+    lastWriteOffRound = lost.newest().map(WriteOff::round).orElse(0L);
     lostSites = need -> lost.namedBy(need, lane, id);
   }
 
   /** The lost sites whose write-off a progress through this time rests on. */
   List<String> writtenOff(long through) {
-    if (!anyLost) {
+    if (lastWriteOffRound == 0) {
       return List.of();
     }
     List<Integer> read = planned().streams();
@@ -269,9 +270,9 @@ final class AnswerLog {
         || (!clerk.isFenced(origin) && starts.hasBegun(ofVersion, clerk.presentTime()));
   }
 
-  /** Whether some site is written off, so that twins may have had different facts. */
-  boolean hasLostSites() {
-    return anyLost;
+  /** Whether the twins of that run may have had different facts of a lost site by this time. */
+  boolean twinsMayDiffer(long run, long through) {
+    return run <= lastWriteOffRound && !writtenOff(through).isEmpty();
   }
 
   /** From another node's log. One that has expired is taken too, for its identity. */

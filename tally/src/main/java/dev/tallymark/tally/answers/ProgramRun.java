@@ -198,7 +198,7 @@ final class ProgramRun {
   private void checkIsAboveProgress(Tuple answer) {
     if (!isBroken
         && isBelowProgress(answer)
-        && !log.hasLostSites()
+        && !log.twinsMayDiffer(program.id(), answer.stamp())
         && answer.need().writtenOff().isEmpty()) {
       isBroken = true;
       whenBroken.accept(

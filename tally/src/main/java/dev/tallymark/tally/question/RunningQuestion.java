@@ -1,5 +1,8 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
@@ -24,7 +27,12 @@ public final class RunningQuestion {
       Caller caller, String account, String source, Caller.Accepted plan, OptionalLong through) {
     Change.AddProgram change =
         new Change.AddProgram("", source, Time.NEVER, false, caller.author()).with(plan.compiled());
-    requireFacts(caller, change.since());
+    // A probe explains answers that have been given, and its reply names the lost sites.
+    requireNone(
+        account.equals(QuestionName.ASK)
+            ? MissingFacts.ofNewProgram(caller.fleet(), change)
+            : expired(caller, change.since()),
+        change.since());
     if (caller.fleet().revisions().hasDroppedAny(change.startPoint().scope().allTables())) {
       throw new QuestionFailed(
           QuestionFailed.Kind.EXPIRED,
@@ -56,7 +64,7 @@ public final class RunningQuestion {
     close();
     throw switch (cause) {
       case REFUSED -> {
-        requireFacts(caller, firstRead);
+        requireNone(expired(caller, firstRead), firstRead);
         yield new QuestionFailed(
             QuestionFailed.Kind.REFUSED,
             "The catalog has no room for this question. Delete some programs first.");
@@ -88,15 +96,20 @@ public final class RunningQuestion {
         (node, done) -> node.tally().questions().close(question, () -> done.accept(true)));
   }
 
-  private static void requireFacts(Caller caller, long firstRead) {
-    Retention retention = caller.fleet().retention();
-    if (!retention.hasAllSince(firstRead)) {
+  private static Optional<MissingFacts> expired(Caller caller, long firstRead) {
+    Fleet fleet = caller.fleet();
+    return MissingFacts.ofRun(fleet, fleet.version() + 1, firstRead);
+  }
+
+  private static void requireNone(Optional<MissingFacts> missing, long firstRead) {
+    if (missing.isPresent()) {
       throw new QuestionFailed(
-          QuestionFailed.Kind.EXPIRED,
-          "Facts with a clock up to %d have expired, and this question reads %s."
+          missing.get().areWrittenOff() ? QuestionFailed.Kind.REFUSED : QuestionFailed.Kind.EXPIRED,
+          "Facts %s, and this question reads %s.%s"
               .formatted(
-                  retention.expiredThrough(),
-                  firstRead == Time.NEVER ? "all facts" : "those from " + firstRead));
+                  missing.get().describe(),
+                  firstRead == Time.NEVER ? "all facts" : "those from " + firstRead,
+ missing.get().areWrittenOff() ? " " + MissingFacts.ADVICE_ON_WRITE_OFF : ""));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
@@ -386,14 +387,14 @@ final class RunPlanner {
     }
     long since = compiled.lookBack().earliest();
     boolean takesOver = !compiled.lookBack().startPoint().scope().predecessors().isEmpty();
-    if (!fleet.retention().hasAllSince(since)) {
+    if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null) instanceof MissingFacts missing) {
       return new Failure(
-          "%s%s, which reads the facts from %s on, but those up to %d have expired%s"
+          "%s%s, which reads the facts from %s on, but those %s%s"
               .formatted(
                   subject,
                   takesOver ? BESIDE_EARLIER_RULES : "",
                   timeText(since),
-                  fleet.retention().expiredThrough(),
+                  missing.describe(),
                   takesOver ? wayOut : ""));
     }
     ProgramOptions options =

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
@@ -139,6 +140,19 @@ public final class Lacks {
   /** Depots can send everything again, but other shards have trimmed their outboxes. */
   void loseIfFedByShards(List<Long> programs, String why) {
     lose(programs.stream().filter(this::isFedByShards).toList(), why);
+  }
+
+  /** A rebuilt shard has nothing of a lost site, and would contradict what it has answered. */
+  void loseThoseThatForgot(WrittenOffSites lost) {
+    for (Deployment run : evaluations.all().stream().map(Evaluation::program).toList()) {
+      List<String> sites = lost.forgottenBy(run);
+      if (!sites.isEmpty()) {
+        lose(
+            List.of(run.id()),
+            "no node has a copy, and it was built from facts of %s that are written off. Unless it goes on by itself beyond them, add it again with a `since`"
+                .formatted(String.join(" and ", sites)));
+      }
+    }
   }
 
   private boolean isFedByShards(long program) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
@@ -833,6 +834,11 @@ public final class Twin {
     public void saveNow() {
       store.dropKept(); // it is from before the fence
       checkpoints.saveNow();
+    }
+
+    @Override
+    public void suspendThoseThatForgot(WrittenOffSites lost) {
+      lacks.loseThoseThatForgot(lost);
     }
   }
 

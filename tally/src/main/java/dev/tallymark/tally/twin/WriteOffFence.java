@@ -33,6 +33,9 @@ final class WriteOffFence {
     void exchangeIn(OptionalLong round);
 
     void saveNow();
+
+    /** The programs that would go on without facts that they have had are not to go on. */
+    void suspendThoseThatForgot(WrittenOffSites lost);
   }
 
   private final Host host;
@@ -83,6 +86,7 @@ final class WriteOffFence {
       settled = true;
       state = state.won();
       closed = lost;
+      parts.suspendThoseThatForgot(lost);
       frontier.cuts().closeForEver(lost.depots());
       parts.exchangeIn(OptionalLong.of(state.round()));
     }

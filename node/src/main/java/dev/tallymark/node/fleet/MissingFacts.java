@@ -1,0 +1,68 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Facts that a new run would read, and that no depot can send: they have expired, or their site is
+ * written off. Every new run passes this check, since it would take them for absent (I8).
+ *
+ * @param through none of them has a later clock
+ * @param writtenOff the sites that had them. Empty if they have expired.
+ */
+public record MissingFacts(long through, List<String> writtenOff) {
+  public static final String ADVICE_ON_WRITE_OFF =
+      "Give a later `start`, or give a `since` to go without those facts. Answers that need them are then labeled, and may be untrue.";
+
+  /** For a run of the program with this origin that reads the facts from {@code since} on. */
+  public static Optional<MissingFacts> ofRun(Fleet fleet, long origin, long since) {
+    // A program that was added after a write-off has been accepted without those facts.
+    return find(fleet, since, writeOff -> origin <= writeOff.lastProgram());
+  }
+
+  /** For a run that is to be evaluated again as it is. */
+  public static Optional<MissingFacts> ofRun(Fleet fleet, Deployment run) {
+    return ofRun(fleet, run.origin(), run.since());
+  }
+
+  /** For a new program or a question. By giving a {@code since}, its caller accepts a write-off. */
+  public static Optional<MissingFacts> ofNewProgram(Fleet fleet, Change.AddProgram program) {
+    return find(fleet, program.since(), _ -> program.startPoint().since().isEmpty());
+  }
+
+  private static Optional<MissingFacts> find(Fleet fleet, long since, Predicate<WriteOff> counts) {
+    List<Site> lost =
+        WrittenOffSites.of(fleet).sites().stream()
+            .filter(site -> counts.test(WrittenOffSites.writeOffOf(site)))
+            .filter(site -> since <= lostThrough(site))
+            .toList();
+    long through = lost.stream().mapToLong(MissingFacts::lostThrough).max().orElse(Time.NEVER);
+    Retention retention = fleet.retention();
+    if (!retention.hasAllSince(since) && retention.expiredThrough() >= through) {
+      return Optional.of(new MissingFacts(retention.expiredThrough(), List.of()));
+    }
+    return lost.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new MissingFacts(through, lost.stream().map(Site::depot).toList()));
+  }
+
+  private static long lostThrough(Site site) {
+    return WrittenOffSites.writeOffOf(site).lostThrough();
+  }
+
+  public boolean areWrittenOff() {
+    return !writtenOff.isEmpty();
+  }
+
+  /** What follows "Facts " in a refusal. */
+  public String describe() {
+    return areWrittenOff()
+        ? "of %s%s are written off"
+            .formatted(
+                String.join(" and ", writtenOff),
+                through == Time.NEVER ? "" : " with a clock up to " + through)
+        : "with a clock up to " + through + " have expired";
+  }
+}
