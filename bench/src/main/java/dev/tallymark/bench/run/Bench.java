@@ -3,7 +3,6 @@ package dev.tallymark.bench.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.bench.programs.Program;
-import dev.tallymark.bench.traffic.Selection;
 import dev.tallymark.bench.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +42,7 @@ public final class Bench {
 
   private final Settings settings;
   private final Cluster cluster;
+  private final PeakLog peaks;
   private final Sample sample;
   private final List<Program> named = new ArrayList<>();
   private final List<Http> threads = new CopyOnWriteArrayList<>();
@@ -61,10 +61,11 @@ public final class Bench {
   private long nextLine = Timetable.now() + BETWEEN_LINES;
 
   /** Loads the history. {@code records} is an empty directory, for the facts that were sent. */
-  public Bench(Settings settings, Cluster cluster, Path home, Path records) throws IOException {
+  public Bench(Settings settings, Path clusterFile, Path home, Path records) throws IOException {
     this.settings = settings;
-    this.cluster = cluster;
-    sample = new Sample(settings);
+    cluster = Cluster.read(clusterFile);
+    peaks = new PeakLog(clusterFile);
+    sample = new Sample(settings, peaks.read());
     for (String name : settings.programs()) {
       named.add(Workload.program(name, home));
     }
@@ -112,7 +113,7 @@ public final class Bench {
             playing.isDone()
                 || analysts.everyone().stream()
                     .allMatch(one -> one.live().isPresent() || one.stopped().isPresent()));
-    addPeak();
+    List<PeakLog.Layer> peak = addPeak();
     timetable.warmUp();
     System.err.println("measuring from " + Instant.ofEpochMilli(timetable.measuredFrom() / 1000));
 
@@ -139,6 +140,7 @@ public final class Bench {
     over = true;
     playing.get();
     long end = timetable.eventTime(Math.min(Timetable.now(), timetable.lastUpload()));
+    peaks.add(peak.stream().map(layer -> layer.endingAt(end)).toList());
     await("last acks", Timetable.now() + DRAIN, () -> run.totals().open().sum() == 0);
     List<CloseSteps.Row> steps = settings.wallClock() ? CloseSteps.read(control, run) : List.of();
     Census census = Census.take(control, cluster, through - settings.history().from());
@@ -203,13 +205,16 @@ public final class Bench {
         fleet);
   }
 
-  private void addPeak() {
-    for (int layer = 1; layer < settings.peak(); layer++) {
+  private List<PeakLog.Layer> addPeak() {
+    var layers = new ArrayList<PeakLog.Layer>();
+    for (int number = 1; number < settings.peak(); number++) {
       long from = timetable.eventTime(Timetable.now() + 3 * Timetable.SECOND);
-      var more = new Traffic(settings.profile(), Selection.after(from), layer);
+      layers.add(new PeakLog.Layer(number, from, Long.MAX_VALUE));
+      Traffic more = layers.getLast().traffic(settings.profile());
       more.peek();
       scanners.addLayer(more);
     }
+    return layers;
   }
 
   private Future<Recovery> watchOutage(Backlog held) {

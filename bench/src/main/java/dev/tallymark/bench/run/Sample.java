@@ -36,8 +36,14 @@ final class Sample {
   private final long oneIn;
   private final Set<String> routes;
   private final Set<String> depots;
+  private final List<PeakLog.Layer> earlierPeaks;
 
   Sample(Settings settings) {
+    this(settings, List.of());
+  }
+
+  Sample(Settings settings, List<PeakLog.Layer> earlierPeaks) {
+    this.earlierPeaks = earlierPeaks;
     profile = settings.profile();
     traffic = new Traffic(profile);
     long facts =
@@ -95,16 +101,18 @@ final class Sample {
         };
   }
 
-  /** Writes its part of what a {@link Loader} sends, up to a time. */
+  /** Writes its part of what a {@link Loader} sends up to a time, and of the earlier peaks. */
   void writeHistory(Ledger ledger, long until) {
-    write(Selection.ofJourneys(this::holdsJourney), _ -> true, ledger, until);
+    write(new Traffic(profile, Selection.ofJourneys(this::holdsJourney)), _ -> true, ledger, until);
     if (oneIn > 1) {
       write(
-          Selection.ofDepots(depots::contains, Long.MIN_VALUE),
+          new Traffic(profile, Selection.ofDepots(depots::contains, Long.MIN_VALUE)),
           fact -> !isOnASampledJourney(fact),
           ledger,
           until);
     }
+    earlierPeaks.forEach(
+        layer -> write(layer.traffic(profile), this::holds, ledger, layer.until()));
   }
 
   String text() {
@@ -114,20 +122,19 @@ final class Sample {
             .formatted(oneIn, routes.size(), depots.size());
   }
 
-  private void write(Selection selection, Predicate<Fact> wanted, Ledger ledger, long until) {
+  private static void write(Traffic played, Predicate<Fact> wanted, Ledger ledger, long until) {
     var line = new StringBuilder();
-    new Traffic(profile, selection)
-        .until(
-            until,
-            upload -> {
-              for (Fact fact : upload.facts()) {
-                if (!upload.late() && wanted.test(fact)) {
-                  line.setLength(0);
-                  fact.appendLine(line.append("0\t"));
-                  ledger.add(fact.stream(), line);
-                }
-              }
-            });
+    played.until(
+        until,
+        upload -> {
+          for (Fact fact : upload.facts()) {
+            if (!upload.late() && wanted.test(fact)) {
+              line.setLength(0);
+              fact.appendLine(line.append("0\t"));
+              ledger.add(fact.stream(), line);
+            }
+          }
+        });
   }
 
   private boolean isOnASampledJourney(Fact fact) {

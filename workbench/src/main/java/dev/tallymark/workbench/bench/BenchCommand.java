@@ -218,7 +218,7 @@ public final class BenchCommand implements Callable<Integer> {
         cluster = scratch.up(options);
       }
       Path records = scratch.directory("records");
-      Report report = new Bench(settings, Cluster.read(cluster), home, records).run();
+      Report report = new Bench(settings, cluster, home, records).run();
       if (!report.answersAreRight()) {
         scratch.keep();
       }
