@@ -1040,6 +1040,7 @@ components:
       properties:
         programs: {type: array, items: {type: string}, description: 'Those that keep a new version or table from being made.'}
         reasons: {type: object, additionalProperties: {type: string}, description: 'Why each of them cannot start.'}
+        written_off: {type: array, items: {type: string}, description: 'The lost depots whose facts the program would read.'}
         earliest: {$ref: '#/components/schemas/Time', description: 'The time that an answer or a progress has reached.'}
         type: {type: string}
         title: {type: string}

@@ -7,6 +7,8 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.WriteOff;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.copy.Holdings;
@@ -43,12 +45,15 @@ final class Copies {
   private boolean mayAllBeLost;
   private long losses;
   private long lostInTurn;
+  private boolean lostBeforeWriteOff;
 
   Copies(Cluster cluster) {
     this.cluster = cluster;
   }
 
   void lose(String node) {
+    lostBeforeWriteOff |=
+        WrittenOffSites.of(cluster.newestFleet()).newest().filter(WriteOff::holds).isEmpty();
     mayAllBeLost |= areShort || cluster.genesis().fleet().tallies().size() == 1;
     lostInTurn += cluster.expiresFacts() && !everLost.isEmpty() ? 1 : 0;
     losses++;
@@ -73,6 +78,11 @@ final class Copies {
 
   boolean wasLostAt(String node) {
     return everLost.contains(node);
+  }
+
+  /** The catalog then never learns how much the twins once had of the lost site. */
+  boolean wasAnyLostBeforeWriteOff() {
+    return lostBeforeWriteOff;
   }
 
   boolean wasAnyLost() {

@@ -2,15 +2,15 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.fleet.WrittenOffSites;
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
@@ -76,7 +76,6 @@ final class Judge {
 
   /** The catalog's version when a subscriber was last told that its state is lost. */
   private long lostByVersion;
-
 
   Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;

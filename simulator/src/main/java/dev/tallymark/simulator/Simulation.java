@@ -539,7 +539,7 @@ public final class Simulation {
     scanners.values().forEach(scanner -> scanner.depot().machines().forEach(scanner::probeAt));
     await("every call is answered", 0, this::busyScanners);
     askEveryTallyNode();
-    if (judges.stream().anyMatch(Judge::mayHaveLostAnswers)) {
+    if (cluster.hasLostSite() && cluster.copies().wasAnyLostBeforeWriteOff()) {
       // Labeled answers have taken the place of the lost ones, below every subscriber's cursor.
       List<Subscriber> earlier = List.copyOf(subscribers);
       subscribeAtEveryNode().forEach(one -> one.lookBelow(earlier));
@@ -771,7 +771,8 @@ public final class Simulation {
     for (Judge judge : judges) {
       if (!judge.mayHaveLostAnswers() || !judge.needsTheOperator()) {
         strandedLooks.remove(judge.program().origin());
-      } else if (strandedLooks.merge(judge.program().origin(), 1L, Long::sum) == STRANDED_MILLIS / LOOK_MILLIS) {
+      } else if (strandedLooks.merge(judge.program().origin(), 1L, Long::sum)
+          == STRANDED_MILLIS / LOOK_MILLIS) {
         tell(judge.program().name() + " cannot be rebuilt without the site that is written off");
         seen.merge("programs stranded by a write-off", 1L, Long::sum);
         operator.after(0, new Change.RemoveProgram(judge.program().origin()), _ -> {});

@@ -2,17 +2,15 @@ package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.node.fleet.MissingFacts;
-import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.node.fleet.Transition;
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.tally.Tally;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +85,8 @@ class WriteOffPastTest {
     fleet.close(7 * HOUR, "d000");
     fleet.world.run(30_000);
 
-    TALLIES.forEach(node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1", "3 v1"));
+    TALLIES.forEach(
+        node -> assertThat(admin.rowsAt(node, program)).containsExactly("2 v1", "3 v1"));
   }
 
   @Test

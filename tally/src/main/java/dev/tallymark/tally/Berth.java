@@ -2,14 +2,13 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;

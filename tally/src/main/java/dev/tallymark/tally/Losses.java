@@ -1,9 +1,9 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

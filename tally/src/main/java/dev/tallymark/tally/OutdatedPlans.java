@@ -10,7 +10,6 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StoredPlan;
-import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.Witnesses;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
@@ -111,14 +110,14 @@ final class OutdatedPlans {
     List<Deployment> runs =
         fleet.restartable().filter(run -> outdated.contains(Planning.of(run))).toList();
     for (Deployment run : runs) {
-        restarts.replan(
-            run,
-            this::needsNoSilentDepot,
-            () ->
-                warnOnce(
-                    run,
-                    "the facts that it needs have expired or are at a depot that has left and is"
-                        + " off, or the catalog is full"));
+      restarts.replan(
+          run,
+          this::needsNoSilentDepot,
+          () ->
+              warnOnce(
+                  run,
+                  "the facts that it needs have expired or are at a depot that has left and is"
+                      + " off, or the catalog is full"));
     }
     if (runs.isEmpty()) {
       outdated.clear();

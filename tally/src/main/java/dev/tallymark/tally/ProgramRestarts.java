@@ -1,22 +1,22 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.analyzer.lookback.StartPoint;
-import java.util.function.LongConsumer;
 import dev.tallymark.analyzer.lookback.LookBack;
-import dev.tallymark.seal.Time;
-import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.Replacements;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -155,7 +155,9 @@ final class ProgramRestarts {
   private Restart afresh(Deployment program, Function<CompiledProgram, Optional<Change>> toChange) {
     return (progress, done) ->
         plans.compile(
-            program, program.startAfter(progress), compiled -> propose(program, compiled, toChange, done));
+            program,
+            program.startAfter(progress),
+            compiled -> propose(program, compiled, toChange, done));
   }
 
   private void attempt(Deployment program, Restart restart, Runnable whenRefused) {

@@ -128,6 +128,16 @@ class WriteOffIT {
                 .is(422)
                 .text())
         .contains("d002");
+    for (String call :
+        List.of(
+            "POST /v1/programs/both/resume?quotas=4", "PUT /v1/programs/later", "POST /v1/ask")) {
+      String[] words = call.split(" ", 2);
+      String source = call.contains("resume") ? "" : program("missing");
+      assertThat(admin.insist(words[0], words[1], source).is(422).text())
+          .contains("d002", "written off");
+    }
+    admin.insist("PUT", "/v1/programs/both", READS_EVERYTHING).is(200);
+    admin.insist("PUT", "/v1/programs/later?since=0", program("missing")).is(201);
     assertThat(Files.readString(cluster.dir().resolve("logs/t0.audit.jsonl"))).contains("a fire");
     succeed(
         tallymark("depot", "write-off", "-c", cluster.dir(), "d002", "--reason", "again", "--yes"));

@@ -90,7 +90,13 @@ final class SiteChanges {
     }
     var begun =
         new WriteOff(
-            change.reason(), change.by(), fleet.version() + 1, List.of(), false, new TreeMap<>(), new TreeMap<>());
+            change.reason(),
+            change.by(),
+            fleet.version() + 1,
+            List.of(),
+            false,
+            new TreeMap<>(),
+            new TreeMap<>());
     return with(fleet, site, site.status().with(begun));
   }
 

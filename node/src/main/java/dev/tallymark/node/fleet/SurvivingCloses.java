@@ -30,6 +30,16 @@ public record SurvivingCloses(List<Long> through, long lastProgram, SortedSet<Lo
         : through.stream().min(Long::compare).orElse(Time.NEVER);
   }
 
+  /** Whether it lacks some close that the run reads from, and that it may have had before. */
+  boolean hasLessThan(SurvivingCloses before, Deployment run) {
+    boolean fellBehind = behind.contains(run.id()) && !before.behind.contains(run.id());
+    return run.id() <= before.lastProgram
+        && IntStream.range(0, before.through.size())
+            .filter(stream -> before.through(stream) != Time.NEVER)
+            .filter(stream -> run.since() <= before.through(stream))
+            .anyMatch(stream -> fellBehind || through(stream) < before.through(stream));
+  }
+
   SurvivingCloses meet(SurvivingCloses other) {
     var both = new TreeSet<>(behind);
     both.addAll(other.behind);

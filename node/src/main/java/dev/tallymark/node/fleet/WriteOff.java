@@ -1,9 +1,8 @@
 package dev.tallymark.node.fleet;
 
-import java.util.stream.IntStream;
-import dev.tallymark.seal.Time;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -65,9 +64,7 @@ public record WriteOff(
   boolean isForgottenBy(Deployment run) {
     return survivedAtFirst.get(run.priority()) instanceof SurvivingCloses had
         && survived.get(run.priority()) instanceof SurvivingCloses has
-        && IntStream.range(0, had.through().size())
-            .filter(stream -> run.since() <= had.of(run.id(), stream))
-            .anyMatch(stream -> has.of(run.id(), stream) < had.of(run.id(), stream));
+        && has.hasLessThan(had, run);
   }
 
   WriteOff inRound(long newRound, List<Choice> made) {
@@ -77,7 +74,8 @@ public record WriteOff(
   WriteOff given(Lane lane, SurvivingCloses reported, boolean ended) {
     var least = new TreeMap<>(survived);
     least.merge(lane, reported, SurvivingCloses::meet);
-    return new WriteOff(reason, by, round, choices, holds || ended, least, holds ? survivedAtFirst : least);
+    return new WriteOff(
+        reason, by, round, choices, holds || ended, least, holds ? survivedAtFirst : least);
   }
 
   void write(Out out) {

@@ -3,7 +3,6 @@ package dev.tallymark.server.http;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
-import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.SwitchedOffSites;

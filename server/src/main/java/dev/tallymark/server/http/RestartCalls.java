@@ -163,7 +163,8 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 }
                 if (outcome == Catalog.Outcome.REFUSED) {
                   long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
-                  RetentionCalls.requireFactsSince(session, program, since, advice(program, adviceOnExpiry));
+                  RetentionCalls.requireFactsSince(
+                      session, program, since, advice(program, adviceOnExpiry));
                   throw new Problem(
                       409, "There is no room for its new plan. " + ProgramQuota.RULES);
                 }

@@ -1,17 +1,17 @@
 package dev.tallymark.server.http;
 
-import java.util.Optional;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -43,7 +43,8 @@ final class RetentionCalls {
   }
 
   /** Refuses a new run of this program if facts from that time on are missing. */
-  static void requireFactsSince(Session<Tally> session, Deployment program, long since, String advice) {
+  static void requireFactsSince(
+      Session<Tally> session, Deployment program, long since, String advice) {
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     Optional<MissingFacts> missing = MissingFacts.ofRun(fleet, program.origin(), since);
     if (missing.isPresent()) {
@@ -52,7 +53,8 @@ final class RetentionCalls {
   }
 
   /** The same for a new program. One whose name is taken starts no run. */
-  static void requireFacts(Session<Tally> session, Change.AddProgram program, String adviceOnExpiry) {
+  static void requireFacts(
+      Session<Tally> session, Change.AddProgram program, String adviceOnExpiry) {
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     if (!fleet.programs().containsKey(program.name())
         && MissingFacts.ofNewProgram(fleet, program).orElse(null) instanceof MissingFacts missing) {
@@ -65,7 +67,9 @@ final class RetentionCalls {
     String detail =
         "Facts %s, and this program reads %s. %s"
             .formatted(
-                missing.describe(), since == Time.NEVER ? "all facts" : "those from " + since, advice);
+                missing.describe(),
+                since == Time.NEVER ? "all facts" : "those from " + since,
+                advice);
     ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
     Problem problem = new Problem(422, detail).with("diagnostics", List.of(diagnostic));
     return missing.areWrittenOff()

@@ -2,7 +2,6 @@ package dev.tallymark.tally.answers;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
@@ -10,6 +9,7 @@ import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.Item;

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
@@ -9,6 +8,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;

@@ -1,10 +1,9 @@
 package dev.tallymark.tally.question;
 
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.QuestionName;
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.util.Optional;
@@ -109,7 +108,7 @@ public final class RunningQuestion {
               .formatted(
                   missing.get().describe(),
                   firstRead == Time.NEVER ? "all facts" : "those from " + firstRead,
- missing.get().areWrittenOff() ? " " + MissingFacts.ADVICE_ON_WRITE_OFF : ""));
+                  missing.get().areWrittenOff() ? " " + MissingFacts.ADVICE_ON_WRITE_OFF : ""));
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.replace;
 
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
@@ -26,6 +25,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.node.fleet.ProgramVersion;
@@ -387,7 +387,8 @@ final class RunPlanner {
     }
     long since = compiled.lookBack().earliest();
     boolean takesOver = !compiled.lookBack().startPoint().scope().predecessors().isEmpty();
-    if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null) instanceof MissingFacts missing) {
+    if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
+        instanceof MissingFacts missing) {
       return new Failure(
           "%s%s, which reads the facts from %s on, but those %s%s"
               .formatted(

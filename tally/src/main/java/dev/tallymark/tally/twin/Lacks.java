@@ -1,8 +1,8 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.exchange.Inbox;

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
@@ -15,6 +14,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
