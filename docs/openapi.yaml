@@ -538,7 +538,7 @@ paths:
         content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
       responses:
         '200':
-          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete.'
+          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete. It has `warnings` and `undefined_results` if there are any.'
           content: {application/x-ndjson: {schema: {type: string}}}
         '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1128,6 +1128,7 @@ components:
         state: {type: array, items: {type: object}}
         offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
+        cautions: {type: array, items: {type: string}, description: 'Those of the warnings that are about what the answers mean.'}
         source: {type: string}
         quotas: {type: integer, format: int64}
         meters: {$ref: '#/components/schemas/Meters'}
@@ -1607,6 +1608,7 @@ components:
         state: {type: array, items: {type: object}}
         offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
+        cautions: {type: array, items: {type: string}, description: 'Those of the warnings that are about what the answers mean.'}
     TrialAnswer:
       type: object
       required: [relation, row, needs]

@@ -1,5 +1,5 @@
 """A client for analysts. It needs only the standard library; data frames need pandas."""
 
-from .client import Answer, Answers, Client, Expired, Incomplete, Refused, Superseded, Unavailable
+from .client import Answer, Answers, Caveat, Client, Expired, Incomplete, Refused, Superseded, Unavailable
 
-__all__ = ["Answer", "Answers", "Client", "Expired", "Incomplete", "Refused", "Superseded", "Unavailable"]
+__all__ = ["Answer", "Answers", "Caveat", "Client", "Expired", "Incomplete", "Refused", "Superseded", "Unavailable"]

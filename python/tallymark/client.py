@@ -13,6 +13,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import warnings
+from typing import Any
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
 
@@ -52,6 +53,10 @@ class Incomplete(UserWarning):
     """The answers are right, but some are missing, or they leave out the facts of a lost site."""
 
 
+class Caveat(UserWarning):
+    """The answers are complete, but the compiler warned of their rules, or a rule skipped results with no value."""
+
+
 class Expired(Exception):
     """A subscriber fell so far behind that the answers up to `through` are gone."""
 
@@ -66,6 +71,9 @@ class Answers(list):
     These say what is left out, and are None otherwise: `start` (earlier answers), `since` (earlier
     facts), `expired_through`, `suspended` (the reason), `written_off` (the lost depots) and `behind`
     (each node that replied was cut off or behind).
+
+    `warnings` are the compiler's, about the rules. `undefined_results` is how often an expression had no
+    value, so that a rule skipped something, or None if the fleet could not tell.
     """
 
     def __init__(self, outputs, through):
@@ -74,6 +82,8 @@ class Answers(list):
         self.through = through
         self.start = self.since = self.expired_through = self.suspended = self.written_off = None
         self.behind = None
+        self.warnings: list[str] = []
+        self.undefined_results: int | None = None
 
     def frame(self, relation=None):
         """One output as a pandas DataFrame, with times in UTC."""
@@ -136,6 +146,7 @@ class Client:
                     if getattr(answers, name) not in (None, query[name]):
                         _warn(f"facts have expired, so the question's `{name}` is {getattr(answers, name)}")
                 _warn_of_write_off(answers.written_off)
+                _warn_of_caveats(answers)
                 return answers
             except (OSError, http.client.HTTPException) as error:
                 last = error
@@ -166,7 +177,20 @@ class Client:
         if not pages.whole:
             found.behind = True
             _warn(f"answers of {name} may be missing: each tally node that replied is cut off or behind")
+        described = self._description_if_served(name)
+        found.warnings = described.get("cautions", [])
+        found.undefined_results = described.get("meters", {}).get("undefined_results")
+        _warn_of_caveats(found)
         return found
+
+    def _description_if_served(self, name: str) -> dict[str, Any]:
+        """A description needs a quorum and answers do not, so each node is asked only once."""
+        for url in list(self._urls):
+            one_node = copy.copy(self)
+            one_node._urls, one_node._patience = collections.deque([url]), -1
+            with contextlib.suppress(Refused, Unavailable):
+                return dict(one_node._call("GET", _program(name), timeout=QUIET_SECONDS))
+        return {}
 
     def why(self, name, relation, row):
         """Why a row is an answer, or is not. The row may leave columns out."""
@@ -347,6 +371,8 @@ def _read_question(reply):
             answers.start, answers.since = line["question"].get("start"), line["question"].get("since")
         elif line.get("done"):
             answers.written_off = line.get("written_off")
+            answers.warnings = line.get("warnings", [])
+            answers.undefined_results = line.get("undefined_results", 0)
             return answers
         elif "error" in line and line["error"]["status"] < 500:
             raise Refused(line["error"])
@@ -359,6 +385,14 @@ def _whole_lines(reply):
 
 def _warn(text):
     warnings.warn(text, Incomplete, stacklevel=3)
+
+
+def _warn_of_caveats(answers: Answers) -> None:
+    for text in answers.warnings:
+        warnings.warn(text, Caveat, stacklevel=3)
+    if answers.undefined_results:
+        text = f"undefined results were skipped, so rows may be missing and sums short: {answers.undefined_results}"
+        warnings.warn(text, Caveat, stacklevel=3)
 
 
 def _warn_of_write_off(depots):

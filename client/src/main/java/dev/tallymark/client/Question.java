@@ -45,6 +45,12 @@ public record Question(
 
     /** Comes last, if the answers are complete only without the facts of these lost depots. */
     default void writtenOff(List<String> depots) {}
+
+    /** Comes after the last answer, if there are any caveats. By default they are logged. */
+    default void caveats(Caveats caveats) {
+      System.Logger log = System.getLogger(Question.class.getName());
+      caveats.sentences().forEach(text -> log.log(System.Logger.Level.WARNING, text));
+    }
   }
 
   public Question(String source, OptionalLong start, OptionalLong since, OptionalLong through) {
@@ -105,6 +111,10 @@ public record Question(
       for (String line = lines.next(); line != null; line = lines.next()) {
         JsonNode json = JsonMapper.shared().readTree(line);
         if (json.path("done").asBoolean(false)) {
+          Caveats caveats = Caveats.ofQuestion(json);
+          if (!caveats.sentences().isEmpty()) {
+            listener.caveats(caveats);
+          }
           if (json.has("written_off")) {
             listener.writtenOff(
                 json.get("written_off").valueStream().map(JsonNode::asString).toList());

@@ -245,6 +245,18 @@ public final class TallyClient {
   }
 
   /**
+   * What the program's answers so far should be read with. Call it after {@link #pages}, so that it
+   * covers all of them. It does not wait for a fleet that cannot tell.
+   */
+  public Caveats caveats(String program) throws InterruptedException {
+    try {
+      return nodes.getIfServed(path(program)).map(Caveats::ofProgram).orElse(Caveats.UNKNOWN);
+    } catch (Refused _) {
+      return Caveats.UNKNOWN;
+    }
+  }
+
+  /**
    * Some of the answers so far. If a node is lost between two pages, some may come again, and the
    * next node may be behind. To get them all, use {@link #pages}.
    */

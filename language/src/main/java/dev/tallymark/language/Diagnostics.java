@@ -14,6 +14,11 @@ public final class Diagnostics {
 
   private Diagnostics() {}
 
+  /** Its line and its message. */
+  public static String inOneLine(Diagnostic diagnostic) {
+    return "line " + line(diagnostic.labels().getFirst().span()) + ": " + diagnostic.message();
+  }
+
   /** The line on which the span starts, from 1. */
   public static int line(Span span) {
     String text = span.source().text();

@@ -1,6 +1,7 @@
 package dev.tallymark.server;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -72,6 +73,11 @@ public final class CompilingExaminer implements Examiner {
   /** The run that its plans go on from, if any. */
   private final Optional<Deployment> earlierRun;
 
+  /**
+   * Whether it judges rules that the fleet has accepted before, and spares them {@link NewRules}.
+   */
+  private final boolean deployed;
+
   private final FairExecutor threads;
   private final Reservations reservations;
 
@@ -80,6 +86,7 @@ public final class CompilingExaminer implements Examiner {
         genesis,
         genesis,
         Optional.empty(),
+        false,
         new FairExecutor("compile", THREADS, MAX_WAITING),
         new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000));
   }
@@ -88,11 +95,13 @@ public final class CompilingExaminer implements Examiner {
       Genesis genesis,
       Genesis allRevisions,
       Optional<Deployment> earlierRun,
+      boolean deployed,
       FairExecutor threads,
       Reservations reservations) {
     this.allRevisions = allRevisions;
     revisions = revisionsOf(allRevisions);
     this.earlierRun = earlierRun;
+    this.deployed = deployed;
     this.reservations = reservations;
     this.genesis = genesis;
     this.threads = threads;
@@ -101,7 +110,7 @@ public final class CompilingExaminer implements Examiner {
   @Override
   public CompilingExaminer atRevision(int schemaRevision) {
     return new CompilingExaminer(
-        genesis.atRevision(schemaRevision), allRevisions, earlierRun, threads, reservations);
+        genesis.atRevision(schemaRevision), allRevisions, earlierRun, true, threads, reservations);
   }
 
   @Override
@@ -110,6 +119,7 @@ public final class CompilingExaminer implements Examiner {
         allRevisions.atRevision(run.schemaRevision()),
         allRevisions,
         Optional.of(run),
+        true,
         threads,
         reservations);
   }
@@ -132,7 +142,9 @@ public final class CompilingExaminer implements Examiner {
       FleetProfile fleet,
       BooleanSupplier abandoned,
       Consumer<Verdict> done) {
-    CompilingExaminer steady = atRevision(genesis.schema().revision());
+    Genesis now = genesis.atRevision(genesis.schema().revision());
+    var steady =
+        new CompilingExaminer(now, allRevisions, earlierRun, deployed, threads, reservations);
     try {
       threads.execute(
           caller,
@@ -234,6 +246,9 @@ public final class CompilingExaminer implements Examiner {
     Verdict verdict =
         verdict(
             ends.during(() -> compile(genesis, revisions, source, startPoint, localWork, poll)));
+    if (!deployed && verdict instanceof Accepted planned) {
+      verdict = verdict(planned.asNew());
+    }
     return verdict instanceof Accepted accepted && !fleet.depots().isEmpty()
         ? accepted.with(estimate(source, accepted.compiled(), fleet, poll))
         : verdict;
@@ -375,7 +390,13 @@ public final class CompilingExaminer implements Examiner {
                             guessesOf(source, checked.orElseThrow())
                                 .then(
                                     guesses ->
-                                        accept(both, compiled, localWork, guesses, startup))));
+                                        accept(
+                                            checked.orElseThrow(),
+                                            both,
+                                            compiled,
+                                            localWork,
+                                            guesses,
+                                            startup))));
   }
 
   /** With a budget of its own, since it is no part of planning. */
@@ -384,6 +405,7 @@ public final class CompilingExaminer implements Examiner {
   }
 
   private static Result<Accepted> accept(
+      Program written,
       Compiler.Explained both,
       CompiledProgram compiled,
       LocalWork localWork,
@@ -395,7 +417,8 @@ public final class CompilingExaminer implements Examiner {
             compiled,
             localWork,
             Estimate.NOTHING,
-            guesses);
+            guesses,
+            NewRules.refusals(written));
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 

@@ -1,5 +1,7 @@
 package dev.tallymark.server;
 
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -94,6 +96,25 @@ class CompilingExaminerTest {
                 .outline()
                 .remainder())
         .isPresent();
+  }
+
+  @Test
+  void aShortSumIsRefusedOnlyIfItIsNew() {
+    var source =
+        new Source(
+            "p",
+            OUT + "out(\"\", n) :- n = sum t : { scan{parcel: p, at: t}, scan{parcel: p, at: 5}, t < 1d }.");
+    var deployed = new Deployment(1, "p", source.text(), Time.NEVER);
+
+    assertThat(verdict(examiner, source)).isInstanceOf(Examiner.Refused.class);
+    assertThat(verdict(examiner.atRevision(0), source)).isInstanceOf(Examiner.Accepted.class);
+    assertThat(verdict(examiner.following(deployed), source)).isInstanceOf(Examiner.Accepted.class);
+  }
+
+  private static Examiner.Verdict verdict(Examiner chosen, Source source) {
+    var verdict = new CompletableFuture<Examiner.Verdict>();
+    chosen.examine("a", source, StartPoint.BEGINNING, Optional.empty(), FLEET, () -> false, verdict::complete);
+    return verdict.join();
   }
 
   private LocalWork choiceFor(String rules, FleetProfile fleet) {

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +104,26 @@ class UndefinedResultsTest {
     ScriptedFleet.site("d000").forEach(member -> fleet.member(member).start());
     fleet.scan("p", "d000", 3, "arrive");
     assertThat(undefined(program)).isOne();
+  }
+
+  @Test
+  void theSealThatCoversAResultCountsItAtACrowdedDepotToo() {
+    String joins = OUT + "out(%d / (t + u - 2)) :- scan{at: t, depot: d}, scan{at: u, depot: d}.";
+    for (int i = 0; i < 20; i++) {
+      fleet.deploy("other" + i, joins.formatted(i));
+    }
+    Deployment program = fleet.deploy("partial", OUT + "out(12 / (t - 7)) :- scan{at: t}.");
+    fleet.settle();
+    for (int time : List.of(5, 7)) {
+      fleet.scan("p", "d000", time, "arrive");
+      fleet.close(time, "d000", "d001");
+    }
+
+    var counts = new ArrayList<OptionalLong>();
+    fleet.world.run(300);
+    fleet.tally("t2").call(node -> node.undefinedResults(program, counts::add));
+    fleet.settle();
+    assertThat(counts).containsExactly(OptionalLong.of(1));
   }
 
   private void restartEveryNode() {

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.twin.Preview;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /** Asks a twin of each shard about a program, and answers such questions. No seal carries this. */
 final class Inquiries {
@@ -71,11 +73,24 @@ final class Inquiries {
         replies -> done.accept(replies.map(Inquiries::merge)));
   }
 
-  void meters(Deployment program, Consumer<Optional<Meters>> done) {
+  /** From twins that have reached that progress, or else, after one try, from any. */
+  void meters(Deployment program, long progress, Consumer<Optional<Meters>> done) {
+    long anyFrom = host.clock().steadyMillis() + RETRY_MILLIS / 2;
+    askMeters(program, () -> host.clock().steadyMillis() < anyFrom ? progress : Time.NEVER, done);
+  }
+
+  /** Only from twins that have reached that progress. */
+  void metersThrough(Deployment program, long progress, Consumer<Optional<Meters>> done) {
+    askMeters(program, () -> progress, done);
+  }
+
+  private void askMeters(
+      Deployment program, LongSupplier progress, Consumer<Optional<Meters>> done) {
     start(
         Kind.METERS,
         program.priority(),
         program.id(),
+        _ -> new Out().signed(progress.getAsLong()).toBytes(),
         replies ->
             done.accept(
                 replies.flatMap(all -> all.stream().map(Meters::read).reduce(Meters::plus))));
@@ -189,7 +204,10 @@ final class Inquiries {
     return switch (kind) {
       case PREVIEW -> twin.preview(program, Preview.Question.read(details)).map(Preview::encode);
       case WAITING -> twin.waiting(program).map(Inquiries::encode);
-      case METERS -> twin.readings().meters(program).map(Meters::encode);
+      case METERS ->
+          twin.readings().isBehind(program, details.signed())
+              ? Optional.empty()
+              : twin.readings().meters(program).map(Meters::encode);
       case STOP -> {
         twin.suspend(program, details.text());
         yield Optional.empty();

@@ -205,6 +205,14 @@ public interface Tally {
   void usage(Deployment program, Consumer<Usage> done);
 
   /**
+   * Calls back once, with a count that covers all the program's answers at this node, or with none
+   * if no twin of some shard is that far.
+   */
+  default void undefinedResults(Deployment program, Consumer<OptionalLong> done) {
+    done.accept(OptionalLong.empty());
+  }
+
+  /**
    * Calls back once, with a progress whose answers two tally nodes have saved, or {@link
    * Time#NEVER}. A new run of the program may start there.
    */

@@ -263,7 +263,16 @@ public final class TallyNode implements Tally {
     AnswerLane lane = answers.in(program.priority());
     inquiries.meters(
         program,
+        answers.progress(program),
         meters -> done.accept(new Usage(answers.count(program), lane.stops(program.id()), meters)));
+  }
+
+  @Override
+  public void undefinedResults(Deployment program, Consumer<OptionalLong> done) {
+    inquiries.metersThrough(
+        program,
+        Math.min(answers.progress(program), program.startPoint().scope().until()),
+        meters -> done.accept(meters.stream().mapToLong(Meters::undefinedResults).findAny()));
   }
 
   @Override

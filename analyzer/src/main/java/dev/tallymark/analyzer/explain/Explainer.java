@@ -42,11 +42,8 @@ public final class Explainer {
     var outputs = new LinkedHashMap<String, Output>();
     analysis.program().outputs().forEach(name -> outputs.put(name, output(name)));
     List<Kept> state = places.state();
-    var warnings = new ArrayList<String>();
-    for (Diagnostic warning : found) {
-      int line = Diagnostics.line(warning.labels().getFirst().span());
-      warnings.add("line " + line + ": " + warning.message());
-    }
+    List<String> ofRules = found.stream().map(Diagnostics::inOneLine).toList();
+    var warnings = new ArrayList<>(ofRules);
     List<String> growing =
         state.stream().filter(Kept::forEver).map(Kept::relation).distinct().toList();
     if (!growing.isEmpty()) {
@@ -56,7 +53,7 @@ public final class Explainer {
     }
     Map<String, Integer> guesses = PrivateGuesses.of(analysis.program()).counts();
     return new Explanation(
-        outputs, rules(), places.leaves(), guesses, state, places.offsite(), warnings);
+        outputs, rules(), places.leaves(), guesses, state, places.offsite(), warnings, ofRules);
   }
 
   /** A point beneath another is part of that one's need, so all beneath the output may count. */

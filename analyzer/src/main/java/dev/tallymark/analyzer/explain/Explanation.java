@@ -11,6 +11,7 @@ import java.util.Map;
  * @param guesses for each private column, how many constants the program compares it with
  * @param state all that is kept
  * @param offsite for each stream that it reads, if that has a blinded column or an `offsite` limit
+ * @param cautions those of the warnings that are about what the answers mean, not their cost
  */
 public record Explanation(
     Map<String, Output> outputs,
@@ -19,7 +20,8 @@ public record Explanation(
     Map<String, Integer> guesses,
     List<Kept> state,
     List<Offsite> offsite,
-    List<String> warnings) {
+    List<String> warnings,
+    List<String> cautions) {
 
   /**
    * @param coordination the widest need of the points that its answers pass: {@code none}, {@code

@@ -2,6 +2,7 @@ package dev.tallymark.cli.remote;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.client.Caveats;
 import dev.tallymark.client.Event;
 import dev.tallymark.client.Question;
 import dev.tallymark.client.Refused;
@@ -123,6 +124,11 @@ public final class AskCommand extends RemoteCommand {
     public void answer(Event.Answer answer) {
       requireNonNull(printer).print(answer);
       answers += relation == null || relation.equals(answer.relation()) ? 1 : 0;
+    }
+
+    @Override
+    public void caveats(Caveats caveats) {
+      warnOf(caveats);
     }
 
     @Override

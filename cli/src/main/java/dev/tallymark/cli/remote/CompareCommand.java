@@ -1,5 +1,6 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.client.Caveats;
 import dev.tallymark.client.Event;
 import dev.tallymark.client.Question;
 import dev.tallymark.client.Refused;
@@ -100,11 +101,16 @@ final class CompareCommand extends RemoteCommand {
     return narrowed || !lost.isEmpty() ? Exit.IN_PART : Exit.DONE;
   }
 
-  private static final class Collected implements Question.Listener {
+  private final class Collected implements Question.Listener {
     final SortedSet<String> rows = new TreeSet<>();
     OptionalLong through = OptionalLong.empty();
     JsonNode covered = Json.object();
     List<String> lost = List.of();
+
+    @Override
+    public void caveats(Caveats caveats) {
+      warnOf(caveats);
+    }
 
     @Override
     public void writtenOff(List<String> depots) {

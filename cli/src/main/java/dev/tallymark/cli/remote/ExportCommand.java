@@ -52,6 +52,7 @@ public final class ExportCommand extends RemoteCommand {
           "Answers may be missing: each tally node that replied is cut off or behind. Run this again when the others are back.");
     }
     gaps.forEach(this::note);
+    warnOf(fleet.subscriber().caveats(segment(name)));
     return gaps.isEmpty() ? Exit.DONE : Exit.IN_PART;
   }
 

@@ -3,6 +3,7 @@ package dev.tallymark.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.client.Calls;
+import dev.tallymark.client.Caveats;
 import dev.tallymark.client.Refused;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -121,5 +122,10 @@ abstract class RemoteCommand implements Callable<Integer> {
 
   static String program(String name) {
     return "/v1/programs/" + segment(name);
+  }
+
+  void warnOf(Caveats caveats) {
+    out().flush();
+    caveats.sentences().forEach(sentence -> note("warning: " + sentence));
   }
 }

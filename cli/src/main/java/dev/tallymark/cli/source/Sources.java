@@ -1,10 +1,12 @@
 package dev.tallymark.cli.source;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -46,8 +48,13 @@ public final class Sources {
         .limit(
             source,
             () ->
-                Compiler.compileAndExplain(Language.check(schema, source), Compiler.SEVERAL_SHARDS)
+                asNewRules(Language.check(schema, source))
                     .then(both -> ifItCanStart(source, both)));
+  }
+
+  private static Result<Compiler.Explained> asNewRules(Result<Program> checked) {
+    return Compiler.compileAndExplain(checked, Compiler.SEVERAL_SHARDS)
+        .then(both -> Result.of(both, NewRules.refusals(checked.orElseThrow())));
   }
 
   private static Result<Explanation> ifItCanStart(Source source, Compiler.Explained both) {

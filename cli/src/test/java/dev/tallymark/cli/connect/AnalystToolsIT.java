@@ -166,6 +166,52 @@ class AnalystToolsIT {
   }
 
   @Test
+  @Order(6)
+  void aShortSumIsRefusedWhereverItIsNew() throws Exception {
+    String sum =
+        ".decl r(n: number) .output r r(n) :- n = sum t : { scan{depot: d, at: t}, region(d, _), t < 1d }.";
+    for (String call :
+        List.of("PUT /v1/programs/sum", "PUT " + MISSING + "?replace=true", "POST /v1/ask")) {
+      String[] words = call.split(" ", 2);
+      assertThat(tally.insist(words[0], words[1], sum).is(422).text())
+          .contains("error[uncounted-wildcard]");
+    }
+  }
+
+  @Test
+  @Order(6)
+  void warningsAndUndefinedResultsReachEveryCaller() throws Exception {
+    String rules =
+        """
+        .decl r(n: number) .output r
+        r(n) :- n = sum 8 / (t - 5000) : { scan{at: t}, t < 1d }.
+        r(n) :- n = count : { scan{depot: d, at: t}, region(d, _), t < 1d }.
+        """;
+    String[] caveats = {"line 3: `count` does not tell apart", "undefined result"};
+    assertThat(command("ask", Files.writeString(temp.resolve("r.dl"), rules))).contains(caveats);
+
+    String program = "/v1/programs/skips";
+    tally.insist("PUT", program, rules).is(201);
+    Shell.eventually(
+        "its answers",
+        () -> tally.insist("GET", program + "/rows", "").json().path("through").asLong(0) > DAY);
+    tally.insist("PUT", program + "?replace=true", rules.replace("t - 5000", "t + 1")).is(200);
+    assertThat(command("export", "skips")).as("of an earlier version too").contains(caveats);
+
+    String script =
+        """
+        import sys, tallymark
+        fleet = tallymark.Client.from_cluster(sys.argv[1])
+        for found in fleet.ask(sys.argv[2]), fleet.answers("skips"):
+            print("has", len(found.warnings), found.undefined_results > 0)
+        """;
+    String path = "PYTHONPATH=" + Shell.HOME.resolve("python");
+    String said = Shell.run("env", path, "python3", "-Bc", script, cluster.dir(), rules).output();
+    assertThat(said).contains(caveats).contains("has 1 True\nhas 1 True");
+    tally.insist("DELETE", program, "").is(204);
+  }
+
+  @Test
   @Order(7)
   void postgresHasEachAnswerOnceWhateverCrashes() throws Exception {
     try (var database = new Postgres();

@@ -281,6 +281,9 @@ final class Dispatcher implements LaggingParts.Owner {
   }
 
   private void note(StatefulPart part, long wasQuietFrom) {
+    if (part.undefinedResults() > 0) {
+      works.undefinedChanges().note();
+    }
     changes++;
     holding = null;
     long quietFrom = part.derivations().quietFrom();

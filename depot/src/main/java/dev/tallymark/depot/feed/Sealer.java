@@ -51,6 +51,7 @@ final class Sealer {
   private boolean pressing;
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
+  private long undefinedSeen;
   private long tracedClose = Long.MIN_VALUE;
 
   Sealer(CommittedLog log, Parts parts, Pack pack, RowFeed rows, LongConsumer again) {
@@ -111,6 +112,8 @@ final class Sealer {
         || holdsOtherwise(sealed, now)) {
       if (parts.dispatcher().begun().size() <= FEW_PARTS || now >= remarksDue) {
         remark(now);
+      } else if (undefinedSeen != parts.works().undefinedChanges().number()) {
+        countUndefined();
       }
       sealed =
           new DepotClaim(
@@ -187,6 +190,12 @@ final class Sealer {
     changesSeen = parts.dispatcher().changes();
     holding =
         parts.dispatcher().holding().stream().filter(one -> pack.isOrdered(one.program())).toList();
+    countUndefined();
+  }
+
+  /** A seal must not cover a result that its count leaves out: a question may end with it. */
+  private void countUndefined() {
+    undefinedSeen = parts.works().undefinedChanges().number();
     undefined =
         parts.undefinedResults().entrySet().stream()
             .filter(count -> pack.isOrdered(count.getKey()))

@@ -57,7 +57,7 @@ final class SharedExtract {
     this.works = works;
     this.form = form;
     this.guard = guard;
-    undefined = new Undefined(works.log().length());
+    undefined = new Undefined(works);
   }
 
   /** On a history worker's thread. The copy has no readers, and is told whom to {@link #serve}. */
@@ -108,6 +108,9 @@ final class SharedExtract {
 
   void add(Program reader) {
     readers.add(reader);
+    if (undefined.count() > 0) {
+      works.undefinedChanges().note();
+    }
     earliestSince = Math.min(earliestSince, reader.since());
     latestSince = Math.max(latestSince, reader.since());
   }

@@ -59,7 +59,7 @@ final class StatelessPart {
     Fitting fitting = works.fit(form);
     repeats = new Repeats(fitting.stage(), works.room());
     collector = new Derivation.Collector(berth.id(), List.of(send), fitting.stage(), works);
-    undefined = new Undefined(works.log().length());
+    undefined = new Undefined(works);
     makeEngine(fitting);
   }
 

@@ -32,6 +32,7 @@ record Works(
     Convoy rowConvoy,
     HistoryWorkers workers,
     Repeats.Room room,
+    Undefined.Changes undefinedChanges,
     Blinder blinder) {
   /** Its history is read on the lane's own thread, in later tasks. It has no blinding key. */
   static Works of(
@@ -62,6 +63,7 @@ record Works(
         new Convoy(host.clock()),
         workers,
         new Repeats.Room(),
+        new Undefined.Changes(),
         blinder);
   }
 

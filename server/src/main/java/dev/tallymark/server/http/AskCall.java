@@ -165,6 +165,7 @@ final class AskCall {
 
     private void finish(Question.Complete complete) {
       ObjectNode last = Json.object().put("done", true);
+      last.setAll(AskJson.caveats(ask));
       if (!complete.writtenOff().isEmpty()) {
         last.set("written_off", Json.tree(complete.writtenOff()));
       }

@@ -9,7 +9,7 @@ import java.util.Optional;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The lines that {@code ask} adds for a caller who wants to follow its progress. */
+/** What {@code ask} says besides its answers. */
 final class AskJson {
   private AskJson() {}
 
@@ -21,6 +21,22 @@ final class AskJson {
             .put("through", FleetJson.time(ask.through()));
     ObjectNode outputs = json.putObject("outputs");
     ask.outputs().forEach(output -> outputs.set(output.name(), columns(output)));
+    return json;
+  }
+
+  /**
+   * For the last line. It has no member if there is nothing to tell, and null for what is unknown.
+   */
+  static ObjectNode caveats(Ask ask) {
+    ObjectNode json = Json.object();
+    if (!ask.warnings().isEmpty()) {
+      json.set("warnings", Json.tree(ask.warnings()));
+    }
+    if (ask.undefinedResults().isEmpty()) {
+      json.putNull("undefined_results");
+    } else if (ask.undefinedResults().getAsLong() > 0) {
+      json.put("undefined_results", ask.undefinedResults().getAsLong());
+    }
     return json;
   }
 

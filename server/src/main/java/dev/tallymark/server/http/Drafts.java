@@ -53,7 +53,8 @@ final class Drafts {
   ObjectNode analysis(String text, Runnable poll) {
     var source = new Source("draft.dl", text);
     Result<Examiner.Accepted> result =
-        CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll);
+        CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
+            .then(Examiner.Accepted::asNew);
     ObjectNode json = Json.object().put("accepted", result.value().isPresent());
     json.set("diagnostics", CompilingExaminer.json(result.diagnostics()));
     if (result.value().isPresent()) {
@@ -103,6 +104,7 @@ final class Drafts {
   private Plan plan(Source source, Runnable poll) {
     Result<Plan> plan =
         CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
+            .then(Examiner.Accepted::asNew)
             .then(
                 _ ->
                     new CompileBudget(CompileBudget.STEPS, poll)

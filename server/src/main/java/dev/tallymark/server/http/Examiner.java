@@ -3,6 +3,8 @@ package dev.tallymark.server.http;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
@@ -27,15 +29,21 @@ public interface Examiner {
       CompiledProgram compiled,
       LocalWork localWork,
       Estimate estimate,
-      Guesses guesses)
+      Guesses guesses,
+      List<Diagnostic> refusalsIfNew)
       implements Verdict {
     public Accepted(
         ObjectNode analysis, CompiledProgram compiled, LocalWork localWork, Estimate estimate) {
-      this(analysis, compiled, localWork, estimate, Guesses.NONE);
+      this(analysis, compiled, localWork, estimate, Guesses.NONE, List.of());
     }
 
     public Accepted with(Estimate made) {
-      return new Accepted(analysis, compiled, localWork, made, guesses);
+      return new Accepted(analysis, compiled, localWork, made, guesses, refusalsIfNew);
+    }
+
+    /** The verdict on rules that the fleet does not run yet. */
+    public Result<Accepted> asNew() {
+      return Result.of(this, refusalsIfNew);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.EarlierTables;
@@ -12,10 +13,13 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
+import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
@@ -36,6 +40,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +71,11 @@ public final class Ask {
 
   private final Caller caller;
   private final Source source;
+
+  /** Whether these are the rules of a running program, which is being compared with others. */
+  private final boolean isDeployed;
+
+  private final Set<String> warnings = new LinkedHashSet<>();
   private final Analysis analysis;
   private final Revisions revisions;
   private final Set<String> statics;
@@ -93,6 +103,7 @@ public final class Ask {
   private final SortedMap<String, ClosedAhead> switchedOff = new TreeMap<>();
 
   private long rememberedBytes;
+  private OptionalLong undefinedResults = OptionalLong.of(0);
   private Tenure period;
   private RunningQuestion run;
 
@@ -120,7 +131,8 @@ public final class Ask {
     requireConfirmed(caller);
     Schema schema =
         schemaOf.map(name -> schemaOf(caller, name)).orElseGet(caller.genesis()::schema);
-    analysis = caller.compute(source, () -> Language.check(schema, source).then(Analyzer::analyze));
+    isDeployed = schemaOf.filter(this::isSourceOf).isPresent();
+    analysis = caller.compute(source, () -> analyze(schema, start.orElse(StartPoint.BEGINNING)));
     guesses =
         caller.compute(
             source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
@@ -144,6 +156,23 @@ public final class Ask {
     covered = plan.plan().covered();
     outputs = plan.plan().compiled().plan().outputs();
     run = run(plan);
+  }
+
+  private boolean isSourceOf(String name) {
+    return caller.fleet().programs().get(name) instanceof Deployment program
+        && program.source().equals(source.text());
+  }
+
+  private Result<Analysis> analyze(Schema schema, StartPoint start) {
+    Result<Analysis> analyzed =
+        Language.check(schema, source)
+            .then(rules -> Result.of(rules, isDeployed ? List.of() : NewRules.refusals(rules)))
+            .then(Analyzer::analyze)
+            .then(made -> Result.of(made, SinceWarnings.find(made, start)));
+    analyzed.diagnostics().stream()
+        .filter(found -> found.severity() == Diagnostic.Severity.WARNING)
+        .forEach(warning -> warnings.add(Diagnostics.inOneLine(warning)));
+    return analyzed;
   }
 
   private static Schema schemaOf(Caller caller, String name) {
@@ -181,6 +210,16 @@ public final class Ask {
     return guesses;
   }
 
+  /** What the compiler has to say of its rules. */
+  public List<String> warnings() {
+    return List.copyOf(warnings);
+  }
+
+  /** Once it is complete: how often a functor had no value. Empty if some shard did not say. */
+  public OptionalLong undefinedResults() {
+    return undefinedResults;
+  }
+
   public List<Relation> outputs() {
     return outputs;
   }
@@ -192,6 +231,10 @@ public final class Ask {
   /** Waits about a second at most. Once it is complete, it has left the catalog. */
   public Question.Batch next() {
     Question.Batch batch = run.next();
+    if (batch.state() instanceof Question.Complete && undefinedResults.isPresent()) {
+      long before = undefinedResults.getAsLong();
+      undefinedResults = run.undefinedResults().stream().map(more -> before + more).findAny();
+    }
     if (!underACap.equals(Guesses.NONE)) {
       caller.charge(underACap);
     }

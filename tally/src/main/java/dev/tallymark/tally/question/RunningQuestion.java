@@ -89,6 +89,12 @@ public final class RunningQuestion {
                     () -> done.accept(Optional.empty())));
   }
 
+  /** For one that is complete, and not yet closed. Empty if some shard did not say. */
+  OptionalLong undefinedResults() {
+    return caller.await(
+        (node, done) -> node.tally().undefinedResults(question.program().orElseThrow(), done));
+  }
+
   /** Returns once it has left the catalog. */
   public void close() {
     caller.<Boolean>await(

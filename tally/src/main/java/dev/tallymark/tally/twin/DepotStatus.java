@@ -79,7 +79,7 @@ final class DepotStatus {
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
   Meters meters(long program) {
-    long undefined = context.place().shard() == 0 ? context.remarks().undefinedResults(program) : 0;
+    long undefined = context.remarks().undefinedResults(program, context.place().shard() == 0);
     long now = context.host().clock().steadyMillis();
     Meters.Backfill backfill =
         sources.stream()

@@ -26,10 +26,31 @@ public final class Readings {
     return program > evaluations.version()
         ? Optional.empty()
         : Optional.of(
-            evaluations
-                .meters(program)
-                .plus(frontier.status().meters(program))
+            ofRun(program)
+                .plus(new Meters(0, 0, 0, 0, undefinedBeside(program), Meters.Backfill.NONE))
                 .withWaitForRoom(waitsForRoom));
+  }
+
+  /** Whether the program runs here, and has not yet worked through that time. */
+  public boolean isBehind(long program, long progress) {
+    return evaluations
+        .get(program)
+        .filter(one -> one.gauge().read(evaluations.finished(program)) < progress)
+        .isPresent();
+  }
+
+  Meters ofRun(long run) {
+    return evaluations.meters(run).plus(frontier.status().meters(run));
+  }
+
+  /** Of the other runs of the same program. */
+  private long undefinedBeside(long run) {
+    long origin = evaluations.get(run).map(one -> one.program().origin()).orElse(run);
+    return evaluations.all().stream()
+        .map(Evaluation::program)
+        .filter(other -> other.origin() == origin && other.id() != run)
+        .mapToLong(other -> ofRun(other.id()).undefinedResults())
+        .sum();
   }
 
   public TwinView view() {

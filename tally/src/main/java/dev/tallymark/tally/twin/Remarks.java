@@ -14,6 +14,9 @@ import java.util.function.LongPredicate;
 
 /** What the depots' last seals say of programs, beside how far they have come. */
 final class Remarks {
+  /** In place of a depot's name, before the id of a run that has ended. No depot's has a space. */
+  private static final String ENDED_RUN = "run ";
+
   private final SortedMap<String, DepotClaim> claims = new TreeMap<>();
 
   /** By program and depot, the highest count heard: a depot that restarts counts from 0 again. */
@@ -82,9 +85,15 @@ final class Remarks {
     return List.copyOf(byProgram.values());
   }
 
-  long undefinedResults(long program) {
-    return undefined.getOrDefault(program, Map.of()).values().stream()
-        .mapToLong(Long::longValue)
+  /** The answers of a run outlast it, so a later run of its program keeps its count. */
+  void handOnUndefined(long ended, long successor, long count) {
+    countUndefined(successor, ENDED_RUN + ended, count);
+  }
+
+  long undefinedResults(long program, boolean withDepots) {
+    return undefined.getOrDefault(program, Map.of()).entrySet().stream()
+        .filter(count -> withDepots || count.getKey().startsWith(ENDED_RUN))
+        .mapToLong(Map.Entry::getValue)
         .sum();
   }
 }

@@ -259,11 +259,26 @@ public final class Twin {
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
+  private void handOnUndefinedResults(Fleet newer) {
+    LongPredicate removed = newer.removed();
+    for (Deployment run : fleet.programs().values()) {
+      long count = removed.test(run.id()) ? readings().ofRun(run.id()).undefinedResults() : 0;
+      if (count > 0) {
+        newer.programs().values().stream()
+            .filter(other -> other.origin() == run.origin())
+            .mapToLong(Deployment::id)
+            .max()
+            .ifPresent(successor -> frontier.remarks().handOnUndefined(run.id(), successor, count));
+      }
+    }
+  }
+
   /** Takes the fleet as the twin's lane sees it. */
   public void follow(Fleet newer) {
     noteIfWhole();
     boolean knewItsPrograms = hasFollowed && isConfirmed.test(fleet.version());
     hasFollowed = true;
+    handOnUndefinedResults(newer);
     fleet = newer;
     evaluations.follow(fleet);
     if (knewItsPrograms && !evaluations.ids().without(programs).isEmpty()) {

@@ -1,0 +1,176 @@
+package dev.tallymark.language.rules;
+
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds each {@code sum} and {@code mean} that takes equal values of different rows for one. In a
+ * body with several atoms, {@code _} tells no rows apart. So if the atom that gives the value has
+ * no other variable of its own, two sales at one price count once.
+ */
+public final class ShortSums {
+  private final Aggregate sum;
+  private final List<Atom> atoms = new ArrayList<>();
+
+  /** For each variable, the terms that the body says it equals. */
+  private final Map<Term, List<Term>> equals = new HashMap<>();
+
+  private ShortSums(Aggregate sum) {
+    this.sum = sum;
+    for (Literal literal : sum.body()) {
+      if (literal instanceof Atom atom) {
+        atoms.add(atom);
+      } else if (literal instanceof Literal.Comparison(var operator, Term left, Term right, _)
+          && operator == Literal.Operator.EQUAL) {
+        equals.computeIfAbsent(left, _ -> new ArrayList<>()).add(right);
+        equals.computeIfAbsent(right, _ -> new ArrayList<>()).add(left);
+      }
+    }
+  }
+
+  /** One error for each, however many rules its clause has become. */
+  public static List<Diagnostic> in(Program program) {
+    var found = new LinkedHashMap<Span, Diagnostic>();
+    for (Aggregate sum : program.rules().stream().flatMap(rule -> sums(rule.body())).toList()) {
+      new ShortSums(sum).refusal(program).ifPresent(error -> found.putIfAbsent(sum.span(), error));
+    }
+    return List.copyOf(found.values());
+  }
+
+  private static Stream<Aggregate> sums(List<Literal> body) {
+    return body.stream()
+        .flatMap(
+            literal ->
+                switch (literal) {
+                  case Aggregate sum
+                      when sum.fold() == Literal.Fold.SUM || sum.fold() == Literal.Fold.MEAN ->
+                      Stream.concat(Stream.of(sum), sums(sum.body()));
+                  case Literal.Point point -> sums(point.body());
+                  default -> Stream.empty();
+                });
+  }
+
+  private Optional<Diagnostic> refusal(Program program) {
+    List<Atom> leavingOut = atoms.stream().filter(this::leavesOut).toList();
+    if (leavingOut.isEmpty()) {
+      return Optional.empty();
+    }
+    Set<Term> value = valueVariables();
+    List<Atom> givers =
+        atoms.stream().filter(atom -> atom.arguments().stream().anyMatch(value::contains)).toList();
+    if (givers.isEmpty() || givers.stream().anyMatch(atom -> hasOwnVariable(atom, value))) {
+      return Optional.empty();
+    }
+    Atom blamed = givers.stream().filter(this::leavesOut).findFirst().orElse(leavingOut.getFirst());
+    String word = sum.fold().name().toLowerCase(Locale.ROOT);
+    String once = "once(" + writtenVariables() + ")";
+    return Optional.of(
+        Diagnostic.error(
+                "uncounted-wildcard",
+                "this `%s` would count rows of `%s` once if they differ only in the columns left out"
+                    .formatted(word, blamed.relation()),
+                blamed.span(),
+                "two rows with equal values count as one")
+            .note(
+                "`_` counts as a variable in a body with one atom, and not in a body with several")
+            .help(
+                ("to count every row, give a variable to the columns that tell rows apart: `%s`. To"
+                        + " count equal values once, derive them first, by `%s :- ...` with this"
+                        + " body, and take the `%s` over `{ %s }`")
+                    .formatted(withEveryColumn(blamed, program), once, word, once)));
+  }
+
+  private boolean leavesOut(Atom atom) {
+    return atom.arguments().stream().anyMatch(this::isUncounted);
+  }
+
+  private boolean isUncounted(Term argument) {
+    return argument instanceof Variable variable
+        && Names.isWildcard(variable.name())
+        && !Names.isCopy(variable.name())
+        && !sum.over().contains(variable);
+  }
+
+  /** The local variables of atoms that the value is computed from. */
+  private Set<Term> valueVariables() {
+    Set<Term> read = argumentsOf(atoms.stream());
+    var reached = new HashSet<Term>();
+    var open = new ArrayDeque<>(variables(sum.target().orElseThrow()).toList());
+    while (!open.isEmpty()) {
+      Variable variable = open.remove();
+      if (!sum.outer().contains(variable) && reached.add(variable) && !read.contains(variable)) {
+        equals
+            .getOrDefault(variable, List.of())
+            .forEach(term -> variables(term).forEach(open::add));
+      }
+    }
+    return reached;
+  }
+
+  /** One that neither another atom nor the enclosing rule fixes, by an equality either. */
+  private boolean hasOwnVariable(Atom atom, Set<Term> value) {
+    Set<Term> fixed = argumentsOf(atoms.stream().filter(other -> !other.equals(atom)));
+    fixed.addAll(sum.outer());
+    return sum.over().stream()
+        .filter(atom.arguments()::contains)
+        .filter(variable -> !value.contains(variable) && !fixed.contains(variable))
+        .anyMatch(
+            variable ->
+                equals.getOrDefault(variable, List.of()).stream()
+                    .noneMatch(term -> variables(term).allMatch(fixed::contains)));
+  }
+
+  private String withEveryColumn(Atom atom, Program program) {
+    Set<String> taken =
+        Stream.concat(sum.outer().stream(), sum.over().stream())
+            .map(variable -> Names.written(variable.name()))
+            .collect(Collectors.toSet());
+    var fields = new ArrayList<String>();
+    for (int i = 0; i < atom.arguments().size(); i++) {
+      String column = program.relation(atom.relation()).columns().get(i).name();
+      if (isUncounted(atom.arguments().get(i))) {
+        fields.add(column + ": _" + column + (taken.contains("_" + column) ? "2" : ""));
+      }
+    }
+    return atom.relation() + "{..., " + String.join(", ", fields) + "}";
+  }
+
+  private String writtenVariables() {
+    Set<Term> read = argumentsOf(atoms.stream());
+    return Stream.concat(sum.outer().stream().filter(read::contains), sum.over().stream())
+        .map(variable -> Names.written(variable.name()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static Set<Term> argumentsOf(Stream<Atom> atoms) {
+    return atoms
+        .flatMap(atom -> atom.arguments().stream())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static Stream<Variable> variables(Term term) {
+    return switch (term) {
+      case Variable variable -> Stream.of(variable);
+      case Term.Call call -> call.arguments().stream().flatMap(ShortSums::variables);
+      case Term.Symbol _, Term.Numeric _ -> Stream.empty();
+    };
+  }
+}
