@@ -1128,6 +1128,7 @@ components:
         state: {type: array, items: {type: object}}
         offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
+        learns: {type: string, description: 'The most that the rules can learn of blinded values with none disclosed. Empty if that is nothing.'}
         cautions: {type: array, items: {type: string}, description: 'Those of the warnings that are about what the answers mean.'}
         source: {type: string}
         quotas: {type: integer, format: int64}
@@ -1338,6 +1339,16 @@ components:
         values: {type: integer, description: 'Blinded values that the depot has disclosed.'}
         tuples: {type: integer}
         bytes: {type: integer}
+        blinded_tests: {$ref: '#/components/schemas/BlindedTests'}
+    BlindedTests:
+      description: 'What rules can have learned of blinded values with none disclosed.'
+      type: object
+      required: [can_learn, takes_apart, open_values, constants]
+      properties:
+        can_learn: {type: string}
+        takes_apart: {type: boolean}
+        open_values: {type: boolean}
+        constants: {type: integer}
     Ledger:
       type: object
       required: [depot, programs, authors, accounts]
@@ -1351,6 +1362,9 @@ components:
       required: [fingerprint, caps]
       properties:
         fingerprint: {type: [string, 'null']}
+        accounts:
+          type: array
+          items: {type: object, required: [program, author, blinded_tests], properties: {program: {type: string}, author: {type: string}, blinded_tests: {$ref: '#/components/schemas/BlindedTests'}}}
         caps:
           type: array
           items: {type: object, required: [values, drawn], properties: {program: {type: string}, author: {type: string}, values: {type: integer}, drawn: {type: integer}}}
@@ -1608,6 +1622,7 @@ components:
         state: {type: array, items: {type: object}}
         offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
+        learns: {type: string, description: 'The most that the rules can learn of blinded values with none disclosed. Empty if that is nothing.'}
         cautions: {type: array, items: {type: string}, description: 'Those of the warnings that are about what the answers mean.'}
     TrialAnswer:
       type: object

@@ -1,9 +1,12 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.offsite.OffsiteStay;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.rules.ShortSums;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a fleet refuses in rules that it does not run yet. The compiler accepts those, so a program
@@ -12,7 +15,8 @@ import java.util.List;
 public final class NewRules {
   private NewRules() {}
 
-  public static List<Diagnostic> refusals(Program written) {
-    return ShortSums.in(written);
+  public static List<Diagnostic> refusals(Program written, Plan plan) {
+    return Stream.concat(ShortSums.in(written).stream(), OffsiteStay.ofRecursions(plan).stream())
+        .toList();
   }
 }

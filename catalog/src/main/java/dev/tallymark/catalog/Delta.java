@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.ChangeStamps;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.node.fleet.NameFilter;
 import dev.tallymark.node.fleet.PlanBodies;
@@ -49,6 +50,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char PROGRAM = 'p';
   private static final char TOKEN = 't';
   private static final char CAP = 'c';
+  private static final char INFERENCE = 'i';
   private static final String KEY = "b";
   private static final char TABLE = 'r';
   private static final char FENCE = 'f';
@@ -184,7 +186,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),
         new Blinding(
             key == null ? base.blinding().fingerprint() : OptionalLong.of(new In(key).fixed()),
-            patch(base.blinding().caps(), CAP, DisclosureCap::read)),
+            patch(base.blinding().caps(), CAP, DisclosureCap::read),
+            patch(base.blinding().inferences(), INFERENCE, InferenceAccount::read)),
         new Revisions(
             patch(base.revisions().tables(), TABLE, StaticTable::read),
             patch(base.revisions().fences(), FENCE, AnswerFence::read),
@@ -253,6 +256,12 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     compare(before.programs(), after.programs(), PROGRAM, Deployment::write, items);
     compare(before.tokens(), after.tokens(), TOKEN, Bearer::write, items);
     compare(before.blinding().caps(), after.blinding().caps(), CAP, DisclosureCap::write, items);
+    compare(
+        before.blinding().inferences(),
+        after.blinding().inferences(),
+        INFERENCE,
+        InferenceAccount::write,
+        items);
     if (!before.blinding().fingerprint().equals(after.blinding().fingerprint())) {
       items.put(KEY, new Out().fixed(after.blinding().fingerprint().orElseThrow()).toBytes());
     }

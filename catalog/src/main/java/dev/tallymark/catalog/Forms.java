@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
@@ -125,6 +126,7 @@ final class Forms {
           out.octet(82).text(c.scope()).natural(c.cap()).signed(c.values()).fixed(c.nonce());
       case Change.ChargeGuesses c ->
           out.octet(83).text(c.author()).list(c.guesses(), (guess, o) -> o.fixed(guess));
+      case Change.NoteInferences c -> c.more().write(out.octet(84));
       case Change.AddTally c -> out.octet(40).text(c.node());
       case Change.RemoveTally c -> out.octet(91).text(c.node());
       case Change.AddSpare c -> out.octet(92).text(c.depot()).text(c.node());
@@ -238,6 +240,7 @@ final class Forms {
       case 81 -> new Change.CapDisclosures(in.text(), readOptional(in));
       case 82 -> new Change.DrawDisclosures(in.text(), in.natural(), in.signed(), in.fixed());
       case 83 -> new Change.ChargeGuesses(in.text(), in.list(In::fixed));
+      case 84 -> new Change.NoteInferences(InferenceAccount.read(in));
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

@@ -40,6 +40,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.RecordBlindingKey _,
           Change.DrawDisclosures _,
           Change.ChargeGuesses _,
+          Change.NoteInferences _,
           Change.RevokeToken _,
           Change.Expire _,
           Change.ExtendSchema _,

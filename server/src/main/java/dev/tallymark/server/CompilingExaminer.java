@@ -418,7 +418,7 @@ public final class CompilingExaminer implements Examiner {
             localWork,
             Estimate.NOTHING,
             guesses,
-            NewRules.refusals(written));
+            NewRules.refusals(written, both.plan()));
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 

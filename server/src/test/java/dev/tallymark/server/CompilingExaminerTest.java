@@ -1,7 +1,5 @@
 package dev.tallymark.server;
 
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.seal.Time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -13,6 +11,8 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.StreamProfile;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +103,8 @@ class CompilingExaminerTest {
     var source =
         new Source(
             "p",
-            OUT + "out(\"\", n) :- n = sum t : { scan{parcel: p, at: t}, scan{parcel: p, at: 5}, t < 1d }.");
+            OUT
+                + "out(\"\", n) :- n = sum t : { scan{parcel: p, at: t}, scan{parcel: p, at: 5}, t < 1d }.");
     var deployed = new Deployment(1, "p", source.text(), Time.NEVER);
 
     assertThat(verdict(examiner, source)).isInstanceOf(Examiner.Refused.class);
@@ -111,9 +112,36 @@ class CompilingExaminerTest {
     assertThat(verdict(examiner.following(deployed), source)).isInstanceOf(Examiner.Accepted.class);
   }
 
+  /** While a parcel is scanned each day, the shards keep the exact time of its first scan. */
+  @Test
+  void soIsARecursionThatOutlastsAnOffsiteLimit() {
+    String stream = ".stream scan(parcel: symbol, depot: symbol owner, at: time clock) offsite 3d";
+    Schema schema = Language.schema(new Source("schema.dl", stream)).orElseThrow();
+    var limited = new CompilingExaminer(SmallFleet.genesis(schema, 2, 0, 2, 2));
+    String rules =
+        """
+        .decl trip(p: symbol, first: time, last: time)
+        .output trip
+        trip(p, t, t) :- scan{parcel: p, at: t}.
+        trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.
+        """;
+    var source = new Source("trip.dl", rules);
+
+    assertThat(((Examiner.Refused) verdict(limited, source)).text()).contains("offsite-limit");
+    assertThat(((Examiner.Accepted) verdict(limited.atRevision(0), source)).analysis().toString())
+        .contains("without a bound");
+  }
+
   private static Examiner.Verdict verdict(Examiner chosen, Source source) {
     var verdict = new CompletableFuture<Examiner.Verdict>();
-    chosen.examine("a", source, StartPoint.BEGINNING, Optional.empty(), FLEET, () -> false, verdict::complete);
+    chosen.examine(
+        "a",
+        source,
+        StartPoint.BEGINNING,
+        Optional.empty(),
+        FleetProfile.UNKNOWN,
+        () -> false,
+        verdict::complete);
     return verdict.join();
   }
 

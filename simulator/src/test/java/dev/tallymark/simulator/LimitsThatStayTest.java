@@ -5,11 +5,6 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.language.Language;
-import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Site;
@@ -59,25 +54,6 @@ class LimitsThatStayTest {
     assertThat(Optional.ofNullable(fleet.catalog.fleet().sites().get("d001")).filter(Site::isOpen))
         .as("the successor joins")
         .isPresent();
-  }
-
-  /** While a parcel is scanned each day, the shards keep the exact time of its first scan. */
-  @Test
-  @KnownBug("a recursion that keeps an earlier fact's time")
-  void aRecursionCannotOutlastAnOffsiteLimit() {
-    String stream = ".stream scan(parcel: symbol, depot: symbol owner, at: time clock) offsite 3d";
-    Schema schema = Language.schema(new Source("schema.dl", stream)).orElseThrow();
-    String rules =
-        """
-        .decl trip(p: symbol, first: time, last: time)
-        .output trip
-        trip(p, t, t) :- scan{parcel: p, at: t}.
-        trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.
-        """;
-
-    assertThat(Compiler.compile(schema, new Source("trip.dl", rules), new Layout.Fleet(2)).value())
-        .as("a recursion that keeps an earlier fact's time")
-        .isEmpty();
   }
 
   /** The catalog is then as in the test above, but for its version and a removed name. */

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.explain.Explanation.Output;
 import dev.tallymark.analyzer.explain.Explanation.RuleReport;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.core.Diagnostic;
@@ -52,8 +53,17 @@ public final class Explainer {
               .formatted(String.join(", ", growing), growing.size() == 1 ? "is" : "are"));
     }
     Map<String, Integer> guesses = PrivateGuesses.of(analysis.program()).counts();
+    String learns = Guesses.of(analysis.program()).blindedTests().canLearn();
     return new Explanation(
-        outputs, rules(), places.leaves(), guesses, state, places.offsite(), warnings, ofRules);
+        outputs,
+        rules(),
+        places.leaves(),
+        guesses,
+        learns,
+        state,
+        places.offsite(),
+        warnings,
+        ofRules);
   }
 
   /** A point beneath another is part of that one's need, so all beneath the output may count. */

@@ -9,6 +9,8 @@ import java.util.Map;
  * @param outputs by name, in order of declaration
  * @param leaves all that leaves a depot
  * @param guesses for each private column, how many constants the program compares it with
+ * @param learns the most that it can learn of blinded values with none disclosed, in words, or
+ *     nothing
  * @param state all that is kept
  * @param offsite for each stream that it reads, if that has a blinded column or an `offsite` limit
  * @param cautions those of the warnings that are about what the answers mean, not their cost
@@ -18,6 +20,7 @@ public record Explanation(
     List<RuleReport> rules,
     List<Export> leaves,
     Map<String, Integer> guesses,
+    String learns,
     List<Kept> state,
     List<Offsite> offsite,
     List<String> warnings,

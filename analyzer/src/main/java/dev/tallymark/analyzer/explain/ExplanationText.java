@@ -30,6 +30,12 @@ public final class ExplanationText {
       text.section(
           "What it tests private values for", explanation.guesses().entrySet(), text::guess);
     }
+    if (!explanation.learns().isEmpty()) {
+      text.section(
+          "What it can learn with no disclosure",
+          List.of(explanation.learns()),
+          what -> text.line(1, what));
+    }
     text.section("What is kept", explanation.state(), text::kept);
     if (!explanation.offsite().isEmpty()) {
       text.section(

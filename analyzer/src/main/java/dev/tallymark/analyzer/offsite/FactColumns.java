@@ -72,9 +72,17 @@ final class FactColumns {
     return telling.get(table) instanceof BitSet columns && !columns.isEmpty();
   }
 
+  boolean tells(String table, int column) {
+    return telling.get(table) instanceof BitSet columns && columns.get(column);
+  }
+
   /** How long after its latest fact's clock all these waits of a row are met, at most. */
   long lag(Atom row, List<Wait> waits) {
-    Map<Variable, Long> known = leadsIn(List.of(row));
+    return lag(waits, leadsIn(List.of(row)));
+  }
+
+  /** The same after any time, given how far after it some variables can lie. */
+  static long lag(List<Wait> waits, Map<Variable, Long> known) {
     long longest = 0;
     for (Wait wait : waits) {
       long own =
@@ -117,7 +125,7 @@ final class FactColumns {
     return changed;
   }
 
-  private Set<Variable> tellingIn(List<Literal> body) {
+  Set<Variable> tellingIn(List<Literal> body) {
     var found = new HashSet<Variable>();
     for (int before = -1; before != found.size(); ) {
       before = found.size();
@@ -136,7 +144,7 @@ final class FactColumns {
     return found;
   }
 
-  private static boolean tells(Term term, Set<Variable> tellers) {
+  static boolean tells(Term term, Set<Variable> tellers) {
     return term instanceof Term.Call call
         ? call.functor() != Functor.BUCKET
             && !call.functor().readsCalendar()
@@ -169,19 +177,19 @@ final class FactColumns {
     return known;
   }
 
-  private static boolean isAtMost(Operator operator) {
+  static boolean isAtMost(Operator operator) {
     return operator == Operator.EQUAL
         || operator == Operator.LESS
         || operator == Operator.LESS_OR_EQUAL;
   }
 
-  private static void limit(Term term, long lead, Map<Variable, Long> known) {
+  static void limit(Term term, long lead, Map<Variable, Long> known) {
     if (term instanceof Variable variable && lead != Order.UNBOUNDED) {
       known.merge(variable, lead, Math::min);
     }
   }
 
-  private static long lead(Term term, Map<Variable, Long> known) {
+  static long lead(Term term, Map<Variable, Long> known) {
     long least = Order.UNBOUNDED;
     if (Linear.isInteger(term.type())) {
       for (Variable variable : Variables.of(term)) {
@@ -194,7 +202,7 @@ final class FactColumns {
     return least;
   }
 
-  private static long sum(long some, long more) {
+  static long sum(long some, long more) {
     long half = Order.UNBOUNDED / 2;
     return some >= half || more >= half
         ? Order.UNBOUNDED

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal.Atom;
@@ -21,10 +22,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
- * The longest time for which the shards keep a row for a single fact of a stream, counted in event
- * time from the fact's clock. Answers are not counted: they have a retention of their own.
+ * The longest time for which the shards keep a row with a value of a single fact of a stream,
+ * counted in event time from the fact's clock. Answers are not counted: they have a retention of
+ * their own.
  *
  * @param millis {@link Order#UNBOUNDED} if no constant bounds it
  * @param table the one that keeps its rows longest
@@ -35,9 +39,30 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
   /** Empty if no such row leaves a depot, but for answers. */
   public static Optional<OffsiteStay> of(Plan plan, Relation stream) {
     var columns = new FactColumns(plan, stream);
+    var carried = new CarriedValues(plan, stream, columns);
+    return longest(
+        plan,
+        stream,
+        columns,
+        (row, waits) -> Math.max(columns.lag(row, waits), carried.lag(row, waits)));
+  }
+
+  /** How long after a fact's clock all these waits of a row are met, at most. */
+  private interface Lag {
+    long of(Atom row, List<Wait> waits);
+  }
+
+  /** The same, counted from the latest fact behind each row. */
+  private static Optional<OffsiteStay> ofRows(Plan plan, Relation stream) {
+    var columns = new FactColumns(plan, stream);
+    return longest(plan, stream, columns, columns::lag);
+  }
+
+  private static Optional<OffsiteStay> longest(
+      Plan plan, Relation stream, FactColumns columns, Lag lag) {
     return plan.stages().stream()
         .skip(1)
-        .flatMap(stage -> in(stage, plan, stream, columns).stream())
+        .flatMap(stage -> in(stage, plan, stream, columns, lag).stream())
         .max(Comparator.comparingLong(OffsiteStay::millis));
   }
 
@@ -47,19 +72,24 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
 
   /** Refuses a plan that would keep rows for longer than their stream's {@code offsite} allows. */
   public static Result<Plan> check(Plan plan) {
-    var refusals = new ArrayList<Diagnostic>();
-    for (Relation stream : plan.schema().streams()) {
-      if (limitOf(stream).isPresent() && plan.streams().contains(stream.name())) {
-        of(plan, stream)
-            .filter(stay -> stay.millis > limitOf(stream).getAsLong())
-            .ifPresent(stay -> refusals.add(stay.refusal()));
-      }
-    }
-    return Result.of(plan, refusals);
+    return Result.of(plan, tooLong(plan, OffsiteStay::ofRows).map(OffsiteStay::refusal).toList());
+  }
+
+  /** For a plan that has passed {@link #check}: where a recursion hands a value on for too long. */
+  public static List<Diagnostic> ofRecursions(Plan plan) {
+    return tooLong(plan, OffsiteStay::of).map(OffsiteStay::refusalOfRecursion).toList();
+  }
+
+  private static Stream<OffsiteStay> tooLong(
+      Plan plan, BiFunction<Plan, Relation, Optional<OffsiteStay>> measure) {
+    return plan.schema().streams().stream()
+        .filter(stream -> limitOf(stream).isPresent() && plan.streams().contains(stream.name()))
+        .flatMap(stream -> measure.apply(plan, stream).stream())
+        .filter(stay -> stay.millis > limitOf(stay.stream).getAsLong());
   }
 
   private static List<OffsiteStay> in(
-      Stage stage, Plan plan, Relation stream, FactColumns columns) {
+      Stage stage, Plan plan, Relation stream, FactColumns columns, Lag lag) {
     List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
     var readers = new HashMap<String, Span>();
     steps.forEach(
@@ -80,13 +110,13 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
       long millis =
           windows.get(name) instanceof Long window
               ? window
-              : Math.max(columns.lag(row, table.complete()), columns.lag(row, table.spent()));
+              : Math.max(lag.of(row, table.complete()), lag.of(row, table.spent()));
       stays.add(new OffsiteStay(stream, millis, name, readers.getOrDefault(name, row.span())));
     }
     for (Step step : steps) {
       if (step instanceof Step.Decide(_, Atom candidate, var point, _, var need, _)
           && columns.hasSingleFacts(candidate.relation())) {
-        long millis = columns.lag(candidate, need);
+        long millis = lag.of(candidate, need);
         stays.add(new OffsiteStay(stream, millis, candidate.relation(), point.span()));
       }
     }
@@ -103,6 +133,15 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
   private static boolean isAnswered(String table, Stage stage) {
     return stage.sends().stream()
         .anyMatch(send -> send instanceof Send.Answer && send.relation().equals(table));
+  }
+
+  private Diagnostic refusalOfRecursion() {
+    return refusal()
+        .note("a recursion hands a value of an earlier fact on from row to row")
+        .help(
+            ("keep that fact's time beside the value and bound the whole recursion by it, as in `u <="
+                    + " first + %s`, or round a time that is handed on with `bucket`")
+                .formatted(Printer.duration(limitOf(stream).getAsLong())));
   }
 
   private Diagnostic refusal() {

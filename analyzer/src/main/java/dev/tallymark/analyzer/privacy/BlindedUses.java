@@ -19,7 +19,7 @@ import java.util.Set;
 
 /**
  * Finds what the rules do with blinded values besides passing them on and matching them with stored
- * values. Anything else shows in which rows there are, and no ledger counts that.
+ * values. Anything else shows in which rows there are, and no depot can count that.
  *
  * <p>Variables and columns of derived relations that are ever matched with each other form one
  * class. It does not matter which way a value flows, since a computed value that is matched with a
@@ -46,6 +46,7 @@ final class BlindedUses {
   private final Map<Place, Place> parents = new HashMap<>();
   private final List<Constant> constants = new ArrayList<>();
   private final List<Computed> computed = new ArrayList<>();
+  private final List<Place> open = new ArrayList<>();
   private int rule;
 
   BlindedUses(Program program) {
@@ -69,6 +70,10 @@ final class BlindedUses {
   /** Those that a blinded value may be matched with. */
   List<Term> constants() {
     return constants.stream().filter(one -> isBlinded(one.place)).map(Constant::term).toList();
+  }
+
+  boolean meetsOpenValues() {
+    return open.stream().anyMatch(this::isBlinded);
   }
 
   Optional<String> takesApart() {
@@ -107,6 +112,8 @@ final class BlindedUses {
         match(new InRelation(relation.name(), column), argument, atom.span());
       } else if (!stored || argument instanceof Term.Call) {
         compute(argument, atom.span());
+      } else if (argument instanceof Term.Variable variable) {
+        open.add(placeOf(variable));
       }
     }
   }

@@ -15,10 +15,13 @@ import java.util.Optional;
  * What a program can find out about protected values with none of them being disclosed. A guess is
  * the fingerprint of a constant, so that the same one in another program does not count again.
  *
+ * @param openValues whether a blinded value is matched with a table, or a column that is not
+ *     blinded
  * @param takesApart the text of a part of a rule that uses a blinded value other than whole
  */
-public record Guesses(List<Long> atPrivate, List<Long> atBlinded, Optional<String> takesApart) {
-  public static final Guesses NONE = new Guesses(List.of(), List.of(), Optional.empty());
+public record Guesses(
+    List<Long> atPrivate, List<Long> atBlinded, boolean openValues, Optional<String> takesApart) {
+  public static final Guesses NONE = new Guesses(List.of(), List.of(), false, Optional.empty());
 
   public static Guesses of(Program program) {
     var blinded = new BlindedUses(program);
@@ -29,7 +32,12 @@ public record Guesses(List<Long> atPrivate, List<Long> atBlinded, Optional<Strin
     return new Guesses(
         fingerprints("private ", atPrivate),
         fingerprints("blinded ", blinded.constants()),
+        blinded.meetsOpenValues(),
         blinded.takesApart());
+  }
+
+  public BlindedTests blindedTests() {
+    return new BlindedTests(atBlinded.size(), openValues, takesApart.isPresent());
   }
 
   private static List<Long> fingerprints(String kind, List<Term> constants) {

@@ -97,6 +97,49 @@ class OffsiteStayTest {
         "r(p, t) :- scan{parcel: p, at: t, due: x}, x < t, !{ hold{at: u}, t < u, u <= t + 4d }.");
   }
 
+  private static final String TRIP =
+      "a(p, \"\", t) :- scan{parcel: p, at: t}. .decl trip(p: symbol, f: time, t: time) .output trip trip(p, t, t) :- a(p, _, t). ";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TRIP + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
+        TRIP
+            + "trip(p, g, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d, g = f + 1.",
+        TRIP
+            + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d, u <= f + 4d.",
+        "a(p, p, t) :- scan{parcel: p, at: t}. a(q, o, u) :- a(_, o, t), scan{parcel: q, at: u}, t < u, u <= t + 1h. r(o, t) :- a(_, o, t)."
+      })
+  void aNewRecursionCannotOutlastTheLimitButADeployedOneIsStillPlanned(String rules) {
+    for (int shards : List.of(1, 4)) {
+      Plan plan = compile(rules, new Layout.Fleet(shards)).orElseThrow();
+      assertThat(OffsiteStay.ofRecursions(plan))
+          .extracting(Diagnostic::code)
+          .containsExactly("offsite-limit");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TRIP
+            + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1h, u <= f + 3d.",
+        TRIP
+            + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1h, u - f <= 2d.",
+        TRIP
+            + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1h, bucket(u, 1d) = bucket(f, 1d).",
+        TRIP + "trip(p, t, u) :- trip(p, _, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
+        "r(p, t) :- scan{parcel: p, route: \"in\", at: t}. r(p, u) :- r(p, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
+        ".decl trip(p: symbol, f: time, t: time) .output trip trip(p, bucket(t, 1d), t) :- scan{parcel: p, at: t}. trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
+        ".decl stay(p: symbol, d: symbol, f: time, t: time) .output stay stay(p, d, t, t) :- scan{parcel: p, depot: d, at: t}. stay(p, d, f, u) :- stay(p, d, f, t), scan{parcel: p, depot: d, at: u}, t < u, u <= t + 1d."
+      })
+  void aRecursionThatIsBoundedRenewsItsValuesOrStaysAtItsDepotIsAccepted(String rules) {
+    for (int shards : List.of(1, 4)) {
+      assertThat(OffsiteStay.ofRecursions(compile(rules, new Layout.Fleet(shards)).orElseThrow()))
+          .isEmpty();
+    }
+  }
+
   @Test
   void aDepotKeepsItsOwnWorkIfTheShardsWouldKeepTheRowsTooLong() {
     String rule =

@@ -122,6 +122,9 @@ public final class ResidencyCommand extends RemoteCommand {
                     words(sent.path("clear")),
                     words(sent.path("tokens"))));
       }
+      if (!program.path("learns").asString().isEmpty()) {
+        say("  can learn with no disclosure: " + program.path("learns").asString());
+      }
       for (JsonNode stay : program.path("offsite")) {
         say(
             "  rows for single facts of %s stay off site: %s"
@@ -139,14 +142,17 @@ public final class ResidencyCommand extends RemoteCommand {
   }
 
   private void printCounts(String heading, JsonNode entries) {
-    var table = new Table(heading, "VALUES DISCLOSED", "TUPLES SENT", "BYTES SENT");
+    var table =
+        new Table(
+            heading, "VALUES DISCLOSED", "TUPLES SENT", "BYTES SENT", "CAN ALSO HAVE LEARNED");
     entries.forEachEntry(
         (name, one) ->
             table.row(
                 name,
                 one.path("values").asLong(),
                 one.path("tuples").asLong(),
-                one.path("bytes").asLong()));
+                one.path("bytes").asLong(),
+                one.at("/blinded_tests/can_learn").asString("-")));
     out().println();
     table.print(out());
   }

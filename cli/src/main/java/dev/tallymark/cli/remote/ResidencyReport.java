@@ -1,5 +1,6 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.analyzer.privacy.BlindedTests;
 import dev.tallymark.server.Json;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +39,33 @@ final class ResidencyReport {
     json.set("answers_kept_ms", retention.path("answers_ms"));
     json.set("caps", blinding.path("caps"));
     json.putArray("unanswered");
+    for (JsonNode account : blinding.path("accounts")) {
+      addTests(entry(programs, account.path("program").asString()), account);
+      addTests(entry(authors, account.path("author").asString()), account);
+    }
+  }
+
+  private static void addTests(ObjectNode sum, JsonNode account) {
+    BlindedTests tests = testsOf(sum).plus(testsOf(account));
+    sum.putObject("blinded_tests")
+        .put("can_learn", tests.canLearn())
+        .put("takes_apart", tests.takesApart())
+        .put("open_values", tests.openValues())
+        .put("constants", tests.constants());
+  }
+
+  private static BlindedTests testsOf(JsonNode entry) {
+    JsonNode tests = entry.path("blinded_tests");
+    return new BlindedTests(
+        tests.path("constants").asLong(0),
+        tests.path("open_values").asBoolean(false),
+        tests.path("takes_apart").asBoolean(false));
   }
 
   /** Takes the reply to {@code GET /v1/programs/NAME}. */
   void addProgram(JsonNode program) {
     ObjectNode one = entry(programs, program.path("name").asString()).put("running", true);
+    one.put("learns", program.path("learns").asString(""));
     ArrayNode leaves = one.putArray("leaves");
     for (JsonNode export : program.path("leaves")) {
       List<JsonNode> tokens = export.path("tokens").valueStream().toList();

@@ -54,7 +54,7 @@ public final class Sources {
 
   private static Result<Compiler.Explained> asNewRules(Result<Program> checked) {
     return Compiler.compileAndExplain(checked, Compiler.SEVERAL_SHARDS)
-        .then(both -> Result.of(both, NewRules.refusals(checked.orElseThrow())));
+        .then(both -> Result.of(both, NewRules.refusals(checked.orElseThrow(), both.plan())));
   }
 
   private static Result<Explanation> ifItCanStart(Source source, Compiler.Explained both) {

@@ -59,6 +59,35 @@ class AbuseIT {
   }
 
   @Test
+  void withNoCapEveryRecordShowsWhatRulesCanLearn() throws Exception {
+    Node sam = admin.as(token("sam", "\"analyst\""));
+    String prefix = HEAD + "o(t, \"\") :- scan{parcel: p, at: t}, substr(p, 0, 1) = \"P\".";
+    sam.insist("PUT", "/v1/programs/prefix", prefix).is(201);
+    sam.insist("DELETE", "/v1/programs/prefix", "").is(204);
+    String listed = HEAD + "o(t, n) :- scan{parcel: p, at: t}, region(p, n), p != \"P1\".";
+    sam.insist("POST", "/v1/ask", listed).is(200);
+    sam.insist("POST", "/v1/ask", listed).is(200);
+
+    String all = "\"takes_apart\":true,\"open_values\":true,\"constants\":1";
+    Node depot = cluster.node("d000-a").as(cluster.adminToken());
+    Shell.eventually(
+        "the ledger",
+        () ->
+            depot
+                .insist("GET", "/v1/disclosures", "")
+                .json()
+                .at("/authors/sam")
+                .toString()
+                .contains(all));
+    assertThat(Shell.tallymark("residency", "-c", cluster.dir()).output())
+        .containsPattern("prefix .* any blinded value")
+        .containsPattern("sam .* any blinded value");
+    assertThat(audit("t0"))
+        .anyMatch(
+            line -> line.contains("programs/prefix") && line.contains("\"takes_apart\":true"));
+  }
+
+  @Test
   void underACapBlindedValuesAreOnlyUsedWhole() throws Exception {
     Node ann = admin.as(token("ann", "\"analyst\""));
     String letters = HEAD + "o(t, substr(p, i, 1)) :- scan{parcel: p, at: t}, i = range(0, 16).";

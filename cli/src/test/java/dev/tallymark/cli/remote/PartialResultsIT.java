@@ -211,7 +211,8 @@ class PartialResultsIT {
     String export = "LC_ALL=C \"$0\" export p --url $1 --token t --where \"$(printf 'p=Z%s')\"";
     Shell.succeed(sh(export.formatted("\\303\\274"), node));
     assertThat(sh(export.formatted("\\374"), node).status()).isEqualTo(2);
-    assertThat(targets).containsExactly("/v1/programs/p/rows?limit=5000&where=p%3DZ%C3%BC", "/v1/programs/p");
+    assertThat(targets)
+        .containsExactly("/v1/programs/p/rows?limit=5000&where=p%3DZ%C3%BC", "/v1/programs/p");
   }
 
   private URI afterExpiry() throws IOException {

@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of the key that every depot must have. A fleet that was founded by an earlier
  *     version has none until its operator makes a key.
  * @param caps by the {@linkplain DisclosureCap#ofProgram scope} that each limits
+ * @param inferences by their {@linkplain InferenceAccount#key keys}. None is ever removed
  */
-public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap> caps) {
+public record Blinding(
+    OptionalLong fingerprint,
+    SortedMap<String, DisclosureCap> caps,
+    SortedMap<String, InferenceAccount> inferences) {
   // A cap is a strict bound on how many blinded values are disclosed. A fleet starts with none, and
   // a capped program depends on the catalog, which one with no cap does not. Set one with
   // `tallymark cap` where disclosure must be bounded. The gain was not measured. See
@@ -27,6 +31,9 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
 
   private static final int MAX_CAPS = 10_000;
 
+  /** So many name a program, and as many again only an author. */
+  private static final int MAX_NAMED_INFERENCES = 10_000;
+
   /** How many different guesses a person may make, unless the admin has set another limit. */
   public static final long USUAL_GUESSES = 1_000;
 
@@ -34,7 +41,7 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
   private static final long MAX_GUESSES = 256 << 10;
 
   public static Blinding of(OptionalLong fingerprint) {
-    return new Blinding(fingerprint, Collections.emptySortedMap());
+    return new Blinding(fingerprint, Collections.emptySortedMap(), Collections.emptySortedMap());
   }
 
   /** A schema that blinds nothing needs no key. */
@@ -88,12 +95,44 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
     return withCap(fleet, scope, new DisclosureCap(held.id(), held.limit(), all.size(), all));
   }
 
+  /** Whether noting these tests would add nothing. */
+  public boolean hasNoted(InferenceAccount more) {
+    InferenceAccount after = accountAfter(more);
+    return after.equals(inferences.get(after.key()));
+  }
+
+  private InferenceAccount accountAfter(InferenceAccount more) {
+    InferenceAccount filed = more;
+    if (inferences.size() >= MAX_NAMED_INFERENCES && !inferences.containsKey(filed.key())) {
+      filed = more.under(InferenceAccount.OTHERS, more.author());
+    }
+    if (inferences.size() >= 2 * MAX_NAMED_INFERENCES && !inferences.containsKey(filed.key())) {
+      filed = more.under(InferenceAccount.OTHERS, InferenceAccount.OTHERS);
+    }
+    return inferences.get(filed.key()) instanceof InferenceAccount held ? held.plus(filed) : filed;
+  }
+
+  static Transition note(Fleet fleet, InferenceAccount more) {
+    Blinding held = fleet.blinding();
+    if (held.hasNoted(more)) {
+      return Transition.unchanged(fleet, true);
+    }
+    var inferences = new TreeMap<>(held.inferences);
+    InferenceAccount after = held.accountAfter(more);
+    inferences.put(after.key(), after);
+    var next =
+        new Blinding(held.fingerprint, held.caps, Collections.unmodifiableSortedMap(inferences));
+    return Transition.changed(fleet.with(fleet.version() + 1, next));
+  }
+
   static Transition recordKey(Fleet fleet, long recorded) {
     Blinding held = fleet.blinding();
     return held.fingerprint.isPresent()
         ? Transition.unchanged(fleet, held.fingerprint.getAsLong() == recorded)
         : Transition.changed(
-            fleet.with(fleet.version() + 1, new Blinding(OptionalLong.of(recorded), held.caps)));
+            fleet.with(
+                fleet.version() + 1,
+                new Blinding(OptionalLong.of(recorded), held.caps, held.inferences)));
   }
 
   static Transition setCap(Fleet fleet, Change.CapDisclosures change) {
@@ -132,7 +171,11 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
   private static Transition withCap(Fleet fleet, String scope, @Nullable DisclosureCap cap) {
     var caps = new TreeMap<>(fleet.blinding().caps);
     caps.compute(scope, (_, _) -> cap);
-    var next = new Blinding(fleet.blinding().fingerprint, Collections.unmodifiableSortedMap(caps));
+    var next =
+        new Blinding(
+            fleet.blinding().fingerprint,
+            Collections.unmodifiableSortedMap(caps),
+            fleet.blinding().inferences);
     return Transition.changed(fleet.with(fleet.version() + 1, next));
   }
 }

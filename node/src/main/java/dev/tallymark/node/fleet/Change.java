@@ -251,6 +251,9 @@ public sealed interface Change {
    */
   record ChargeGuesses(String author, List<Long> guesses) implements Change {}
 
+  /** A person is about to run rules that test blinded values. Never refused. */
+  record NoteInferences(InferenceAccount more) implements Change {}
+
   /** Empty means for ever. Refused for facts unless every shard has two twins. */
   record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
 

@@ -97,6 +97,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.CapDisclosures cap -> Blinding.setCap(fleet, cap);
       case Change.DrawDisclosures draw -> Blinding.draw(fleet, draw);
       case Change.ChargeGuesses charge -> Blinding.charge(fleet, charge);
+      case Change.NoteInferences(InferenceAccount more) -> Blinding.note(fleet, more);
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);

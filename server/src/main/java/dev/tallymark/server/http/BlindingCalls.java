@@ -1,9 +1,11 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.analyzer.privacy.BlindedTests;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.DisclosureCap;
+import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
@@ -86,7 +88,22 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
               DisclosureCap.authorOf(scope).ifPresent(name -> one.put("author", name));
               one.put("values", cap.limit()).put("drawn", cap.drawn());
             });
+    for (InferenceAccount account : blinding.inferences().values()) {
+      json.withArrayProperty("accounts")
+          .addObject()
+          .put("program", account.program())
+          .put("author", account.author())
+          .set("blinded_tests", json(account.tests()));
+    }
     session.exchange().reply(200, json);
+  }
+
+  static ObjectNode json(BlindedTests tests) {
+    return Json.object()
+        .put("can_learn", tests.canLearn())
+        .put("takes_apart", tests.takesApart())
+        .put("open_values", tests.openValues())
+        .put("constants", tests.constants());
   }
 
   private static String guesser(JsonNode body) {

@@ -1,22 +1,53 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.analyzer.privacy.BlindedTests;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Bounds what an analyst learns of protected values through which rows a program selects, across
- * all of their programs and questions. An admin may read the facts themselves.
+ * all of their programs and questions. An admin may read the facts themselves, and has no bound,
+ * but the ledgers show what anybody's rules can learn.
  */
 final class GuessGate {
   private GuessGate() {}
 
-  /** Goes on once the catalog has charged the guesses, and otherwise refuses the call. */
+  /** Goes on once the catalog has charged the guesses and noted the tests of blinded values. */
   static void pass(Session<Tally> session, String program, Guesses guesses, Runnable then) {
+    if (!guesses.blindedTests().equals(BlindedTests.NONE)) {
+      session.exchange().remarks().set("blinded_tests", BlindingCalls.json(guesses.blindedTests()));
+    }
+    charge(session, program, guesses, () -> note(session, program, guesses, then));
+  }
+
+  private static void note(Session<Tally> session, String program, Guesses guesses, Runnable then) {
+    long digest = guesses.atBlinded().stream().mapToLong(Long::longValue).sum();
+    var more =
+        new InferenceAccount(
+            program, session.exchange().bearer().name(), guesses.blindedTests(), digest);
+    if (more.tests().equals(BlindedTests.NONE)
+        || session.ask(machines -> machines.catalog().current().blinding().hasNoted(more))) {
+      then.run();
+      return;
+    }
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(new Change.NoteInferences(more), done),
+        outcome -> {
+          switch (outcome) {
+            case CHANGED, ALREADY_SO -> then.run();
+            case UNKNOWN, REFUSED -> throw Problem.noQuorum();
+          }
+        });
+  }
+
+  /** Goes on once the catalog has charged the guesses, and otherwise refuses the call. */
+  static void charge(Session<Tally> session, String program, Guesses guesses, Runnable then) {
     if (session.exchange().bearer().isAdmin()) {
       then.run();
       return;

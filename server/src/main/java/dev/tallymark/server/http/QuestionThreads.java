@@ -21,8 +21,10 @@ import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.Question;
 import dev.tallymark.tally.question.QuestionFailed;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -116,6 +118,10 @@ final class QuestionThreads {
     private final Session<Tally> session;
     private final QuestionCompiler.Client client;
     private final Consumer<Problem> failed;
+
+    /** A question is held to the caps again with each batch, but its tests count once. */
+    private final Set<List<Object>> noted = new HashSet<>();
+
     private volatile boolean gone;
 
     private long answerBytes;
@@ -192,7 +198,11 @@ final class QuestionThreads {
       this.<Boolean>onLoop(
           done -> {
             try {
-              GuessGate.pass(session, QuestionName.ASK, guesses, () -> done.accept(true));
+              if (noted.add(List.of(guesses.atBlinded(), guesses.blindedTests()))) {
+                GuessGate.pass(session, QuestionName.ASK, guesses, () -> done.accept(true));
+              } else {
+                GuessGate.charge(session, QuestionName.ASK, guesses, () -> done.accept(true));
+              }
             } catch (Problem refused) {
               failed.accept(refused);
             }

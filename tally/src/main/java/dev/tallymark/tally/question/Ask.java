@@ -139,7 +139,7 @@ public final class Ask {
     Guesses all =
         caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of()));
     caller.charge(all);
-    underACap = new Guesses(List.of(), all.atBlinded(), all.takesApart());
+    underACap = new Guesses(List.of(), all.atBlinded(), all.openValues(), all.takesApart());
     through = end.orElseGet(() -> closedThrough(streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
@@ -166,13 +166,18 @@ public final class Ask {
   private Result<Analysis> analyze(Schema schema, StartPoint start) {
     Result<Analysis> analyzed =
         Language.check(schema, source)
-            .then(rules -> Result.of(rules, isDeployed ? List.of() : NewRules.refusals(rules)))
             .then(Analyzer::analyze)
             .then(made -> Result.of(made, SinceWarnings.find(made, start)));
     analyzed.diagnostics().stream()
         .filter(found -> found.severity() == Diagnostic.Severity.WARNING)
         .forEach(warning -> warnings.add(Diagnostics.inOneLine(warning)));
     return analyzed;
+  }
+
+  private Result<QuestionPlan> unlessRefusedAsNew(QuestionPlan made) {
+    return Result.of(
+        made,
+        isDeployed ? List.of() : NewRules.refusals(analysis.program(), made.compiled().plan()));
   }
 
   private static Schema schemaOf(Caller caller, String name) {
@@ -406,7 +411,10 @@ public final class Ask {
     StartPoint startPoint =
         new StartPoint(from.start(), from.since(), scope).ofVersionFrom(itsPeriod.from());
     return caller.accept(
-        source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));
+        source,
+        layout ->
+            QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough)
+                .then(this::unlessRefusedAsNew));
   }
 
   private RunningQuestion run(Caller.Accepted plan) {

@@ -283,7 +283,7 @@ public final class Why {
     Guesses own = Guesses.of(subject.program());
     var given = new LinkedHashSet<>(Guesses.of(probe.program()).atBlinded());
     own.atBlinded().forEach(given::remove);
-    return new Guesses(List.of(), List.copyOf(given), own.takesApart());
+    return new Guesses(List.of(), List.copyOf(given), own.openValues(), own.takesApart());
   }
 
   private boolean isDerivedByThisVersion(VerdictProbe probe, ProbeRows rows) {
