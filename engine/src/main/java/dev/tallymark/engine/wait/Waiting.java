@@ -23,6 +23,7 @@ import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Waiting {
   /** What waits are compiled against. */
-  public record Context(Machine machine, Schema schema, QueryBuilder.Sources sources) {}
+  public record Context(
+      Machine machine, Schema schema, QueryBuilder.Sources sources, UnpausedSearches searches) {
+    public Context(Machine machine, Schema schema, QueryBuilder.Sources sources) {
+      this(machine, schema, sources, new UnpausedSearches(machine));
+    }
+  }
 
   /** From {@link #watch}: the cut meets every wait. */
   public static final int MET = Integer.MAX_VALUE;
@@ -51,6 +57,10 @@ public final class Waiting {
   private final Gates gates;
   private final Part[] parts;
   private final boolean searchesForDepots;
+
+  /** Each row may then take a search of a large table, and a batch of those could not pause. */
+  private final boolean wakesOneByOne;
+
   private final RowHeap ready;
 
   // Rows that have left the store's indexes, but not yet their heap.
@@ -78,6 +88,7 @@ public final class Waiting {
     }
 
     parts = waits.stream().map(wait -> new Part(wait, context, scope, gates)).toArray(Part[]::new);
+    wakesOneByOne = Arrays.stream(parts).anyMatch(Part::hasComputedKey);
     searchesForDepots =
         waits.stream()
             .anyMatch(
@@ -149,7 +160,11 @@ public final class Waiting {
         if (machine.exhausted()) {
           return false;
         }
-        gate.heap.takeThrough(gates.through(gate, cut), woken);
+        if (wakesOneByOne) {
+          woken.add(gate.heap.takeFirst());
+        } else {
+          gate.heap.takeThrough(gates.through(gate, cut), woken);
+        }
         for (int i = 0; i < woken.size(); i++) {
           int row = woken.getInt(i);
           if (!releaseIfCancelled(row) && (parts.length == 1 || watch(row, cut, MET) == MET)) {
