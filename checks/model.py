@@ -41,6 +41,7 @@ OWN = {
 PROGRAMS = sorted(OWN) + [
     "cut_off", "late_per_route", "missing", "missing_unless_contained", "moved_while_held", "no_deliveries",
     "not_received", "page_once", "reached", "route_in_trouble", "worst_depot"]
+FOLDER = {"missing_unless_contained": "benchmark"}
 RELATION = {"page_once": "page", "missing_unless_contained": "missing"}
 
 
@@ -58,7 +59,7 @@ def source(program, hour):
     """Under a wall clock an hour is shortened, so that windows close within the run."""
     if stretched(program):
         return source(*stretched(program, hour))
-    text = family_of(program).source(program) if "." in program else OWN.get(program) or (NORTHGATE / "programs" / f"{program}.dl").read_text()
+    text = family_of(program).source(program) if "." in program else OWN.get(program) or (NORTHGATE / FOLDER.get(program, "programs") / f"{program}.dl").read_text()
     if hour == HOUR:
         return text
     return re.sub(r"\b(\d+)([hd])\b", lambda m: f"{int(m[1]) * hour * (24 if m[2] == 'd' else 1)}ms", text)

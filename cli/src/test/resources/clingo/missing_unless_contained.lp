@@ -1,4 +1,10 @@
-inside(I, C, T, T) :- packed(I, C, _, T).
-inside(I, O, T, U) :- inside(I, C, T, L), packed(C, O, _, U), L <= U, U <= T + 6 * hour.
-carried(P, T) :- seen(P, T), inside(P, C, F, L), T <= F, seen(C, U), L < U, U <= T + day.
-#show row(P, T) : under_way(P, _, T), not seen_again(P, T), not carried(P, T), T + day <= through.
+handled(I, T) :- seen(I, T).
+handled(I, T) :- packed(I, _, _, T).
+left(I, T, E) :- packed(I, _, _, T), E = #min { V : handled(I, V), T < V }.
+sighted(I, T) :- seen(I, T).
+sighted(I, T) :- carried(I, T).
+carried(I, U) :- packed(I, C, _, T), left(I, T, E), sighted(C, U), T < U, U <= T + 7 * day, U < E.
+expected(P, T) :- under_way(P, _, T).
+expected(P, T) :- carried(P, T).
+sighted_again(P, T) :- expected(P, T), sighted(P, U), T < U, U <= T + day.
+#show row(P, T) : expected(P, T), not sighted_again(P, T), T + day <= through.

@@ -17,7 +17,7 @@ class CompilerTest {
     "cut_off, true, 3",
     "late_per_route, true, 2",
     "missing, true, 2",
-    "missing_unless_contained, true, 5",
+    "../benchmark/missing_unless_contained, true, 5",
     "moved_while_held, true, 2",
     "no_deliveries, true, 3",
     "not_received, true, 2",

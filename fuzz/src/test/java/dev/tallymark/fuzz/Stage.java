@@ -56,7 +56,7 @@ final class Stage {
   }
 
   static byte[] encodedPlan() {
-    var source = new Source("p", read("programs/missing_unless_contained.dl"));
+    var source = new Source("p", read("benchmark/missing_unless_contained.dl"));
     return PlanCodec.encode(
         Compiler.compile(GENESIS.schema(), source, new Layout.Fleet(2)).orElseThrow());
   }

@@ -34,7 +34,7 @@ class HeldTest {
     for (String name :
         List.of(
             "missing",
-            "missing_unless_contained",
+            "../benchmark/missing_unless_contained",
             "late_per_route",
             "worst_depot",
             "page_once",

@@ -37,8 +37,8 @@ class LookBackTest {
   @ParameterizedTest
   @CsvSource({
     "missing,                  scan,     2027-01-03T21:20:00.001Z",
-    "missing_unless_contained, scan,     2027-01-03T21:20:00.001Z",
-    "missing_unless_contained, packed,   2027-01-03T21:20:00.001Z",
+    "../benchmark/missing_unless_contained, scan,     2027-01-03T21:20:00.001Z",
+    "../benchmark/missing_unless_contained, packed,   2027-01-03T21:20:00.001Z",
     "not_received,             dispatch, 2027-01-04T09:20:00.001Z",
     "not_received,             scan,     2027-01-04T09:20:00.001Z",
     "worst_depot,              scan,     2027-01-03T21:00:00Z",
@@ -61,7 +61,7 @@ class LookBackTest {
   @ValueSource(
       strings = {
         "missing",
-        "missing_unless_contained",
+        "../benchmark/missing_unless_contained",
         "not_received",
         "worst_depot",
         "late_per_route",

@@ -16,7 +16,7 @@ class NorthgateNeedsTest {
           cut_off                  | cut_off          | dispatch, every depot, w + 24h - 1ms
           late_per_route           | late_per_route   | scan, each depot d with route_stop(r, d), w + 1h - 1ms
           missing                  | missing          | scan, every depot, t + 24h
-          missing_unless_contained | missing          | scan, every depot, t + 24h; packed, every depot, t + 24h - 1ms
+          ../benchmark/missing_unless_contained | missing          | scan, every depot, t + 24h; packed, every depot, t + 24h - 1ms
           moved_while_held         | moved_while_held | customs, every depot, t - 1ms
           no_deliveries            | no_deliveries    | scan, each depot d with region(d, r), w + 1h - 1ms
           not_received             | not_received     | scan, depot n, t + 12h

@@ -40,7 +40,7 @@ class LifetimesTest {
 
   @Test
   void aWitnessOutlastsTheCandidatesThatStillWaitAtAnEarlierPoint() {
-    assertThat(lifetime("missing_unless_contained", 4, "scan/linked"))
+    assertThat(lifetime("../benchmark/missing_unless_contained", 4, "scan/linked"))
         .contains("scan at all through at + 24h - 1ms");
   }
 

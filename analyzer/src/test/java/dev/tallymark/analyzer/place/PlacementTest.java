@@ -109,7 +109,7 @@ class PlacementTest {
 
   @Test
   void recursionWithoutSuchAColumnIsGathered() {
-    assertThat(Plans.sends(example("missing_unless_contained"), 0))
+    assertThat(Plans.sends(example("../benchmark/missing_unless_contained"), 0))
         .filteredOn(send -> send.endsWith("by []"))
         .isNotEmpty()
         .allMatch(send -> send.matches("packed/arranged.*\\(item, container, at\\).*"));
@@ -133,7 +133,7 @@ class PlacementTest {
 
   @Test
   void onlyTheSurvivorsOfTheFirstNegationFollowContainers() {
-    Plan plan = example("missing_unless_contained");
+    Plan plan = example("../benchmark/missing_unless_contained");
     assertThat(Plans.sends(plan, 0))
         .filteredOn(send -> send.startsWith("scan/") || send.startsWith("missing/"))
         .isNotEmpty()

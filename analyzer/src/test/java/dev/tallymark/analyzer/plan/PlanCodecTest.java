@@ -31,7 +31,7 @@ class PlanCodecTest {
       strings = {
         "cut_off",
         "late_per_route",
-        "missing_unless_contained",
+        "../benchmark/missing_unless_contained",
         "moved_while_held",
         "no_deliveries",
         "page_once",

@@ -80,11 +80,13 @@ public record Workload(String name, String source, String query) {
                 () -> new IllegalArgumentException("the benchmark has no program " + name));
     Optional<String> own = resource(name + ".dl");
     return new Workload(
-        name,
-        own.isPresent()
-            ? own.get()
-            : Files.readString(home.resolve("examples/northgate/programs/" + name + ".dl")),
-        query);
+        name, own.isPresent() ? own.get() : Files.readString(example(name, home)), query);
+  }
+
+  /** The example, unless the benchmark has other rules under its name. */
+  public static Path example(String name, Path home) {
+    Path own = home.resolve("examples/northgate/benchmark/" + name + ".dl");
+    return Files.exists(own) ? own : home.resolve("examples/northgate/programs/" + name + ".dl");
   }
 
   static Optional<String> resource(String file) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.cluster;
 
+import dev.tallymark.bench.run.Workload;
 import dev.tallymark.bench.traffic.NorthgateSchema;
 import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
@@ -65,7 +66,7 @@ public final class Cluster implements AutoCloseable {
 
   /** The source of a Northgate program. */
   public static String program(String name) throws IOException {
-    return Files.readString(Shell.HOME.resolve("examples/northgate/programs/" + name + ".dl"));
+    return Files.readString(Workload.example(name, Shell.HOME));
   }
 
   /** A line of the stream {@code scan}. */

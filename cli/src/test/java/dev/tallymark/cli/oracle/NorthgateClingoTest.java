@@ -62,7 +62,9 @@ class NorthgateClingoTest {
 
   static List<String> programs() throws IOException {
     try (Stream<Path> files = Files.list(NORTHGATE.resolve("programs"))) {
-      return files.map(file -> file.getFileName().toString().replace(".dl", "")).sorted().toList();
+      Stream<String> names = files.map(file -> file.getFileName().toString().replace(".dl", ""));
+      return Stream.concat(names.sorted(), Stream.of("benchmark/missing_unless_contained"))
+          .toList();
     }
   }
 
@@ -115,6 +117,6 @@ class NorthgateClingoTest {
   }
 
   private static Path program(String name) {
-    return NORTHGATE.resolve("programs/" + name + ".dl");
+    return NORTHGATE.resolve((name.contains("/") ? "" : "programs/") + name + ".dl");
   }
 }

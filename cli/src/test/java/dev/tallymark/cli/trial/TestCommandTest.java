@@ -21,7 +21,7 @@ class TestCommandTest {
 
   @Test
   void theExamplePasses() {
-    assertThat(InProcess.run("test", NORTHGATE).exits(0)).contains("4 passed, 0 failed");
+    assertThat(InProcess.run("test", NORTHGATE).exits(0)).contains("7 passed, 0 failed");
   }
 
   @Test
