@@ -424,7 +424,7 @@ paths:
         - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
-        content: {text/plain: {schema: {type: string, description: 'A row on each line, with tabs between its values.'}}}
+        content: {text/plain: {schema: {type: string, description: 'A row on each line, with tabs between its values and an optional header; or CSV or JSON.'}}}
       responses:
         '200':
           description: 'It is in force from then on.'
@@ -1484,6 +1484,7 @@ components:
       properties:
         depot: {type: string, description: 'Only at a depot.'}
         fleet_clock: {enum: [wall, manual], description: 'Only at a depot, whose own clock may differ.'}
+        greatest_close: {type: [integer, 'null'], format: int64, description: 'Only at a depot. A hint of how far it has closed, which may not be durable yet.'}
         confirmed: {type: boolean, description: 'The catalog has just confirmed that it is the newest.'}
         clock: {enum: [wall, manual]}
         close_allowance_ms: {type: integer, format: int64}

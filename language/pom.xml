@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-input</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.antlr</groupId>
       <artifactId>antlr4-runtime</artifactId>
     </dependency>

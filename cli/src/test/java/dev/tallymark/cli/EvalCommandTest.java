@@ -190,6 +190,14 @@ class EvalCommandTest {
     assertThat(answers("some")).containsExactly("()");
   }
 
+  @Test
+  void anInputThatNoOutputUsesNeedsNoFileAndTheOthersAreReadLiterally() throws IOException {
+    write("a.facts", "x\n\"b\" \n");
+    String program = ".decl a, b, c(x: symbol)\n.input a, b\n.output a\nc(x) :- b(x).";
+    assertThat(eval(write("p.dl", program).toString())).isZero();
+    assertThat(answers("a")).containsExactlyInAnyOrder("x", "\"b\" ");
+  }
+
   private int northgate(String program, String... options) {
     var arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--schema", NORTHGATE.resolve("schema.dl").toString()));

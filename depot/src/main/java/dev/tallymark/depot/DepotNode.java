@@ -154,6 +154,11 @@ public final class DepotNode implements Depot {
     submit(new Request.SetClock(next), replyTo(done));
   }
 
+  /** The greatest finite close in this node's copy of the log, committed or not. */
+  public long greatestClose() {
+    return log.horizon(log.length());
+  }
+
   /** How the depot closes, as far as this node's copy of the log says. Empty means manually. */
   public OptionalLong closeAllowanceMillis() {
     return Owner.clockSetting(log, genesis).allowanceMillis();

@@ -11,8 +11,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /** Reads {@code REL.facts}: a tuple on each line, with tabs between the values, as Soufflé does. */
 public final class FactFiles {
@@ -28,24 +26,12 @@ public final class FactFiles {
   private FactFiles() {}
 
   /**
-   * The tuples of every static relation, in the form of {@link Values}. A missing file is empty.
-   */
-  public static Map<String, List<byte[]>> statics(Path directory, Schema schema)
-      throws IOException {
-    return statics(directory, schema, UnaryOperator.identity());
-  }
-
-  /**
-   * The same for a fleet's own copies, which are made with no byte order mark. One that an earlier
-   * build left there stays in the first value, since all nodes must go on with the same rows.
+   * The tuples of every static relation, in the form of {@link Values}, from a fleet's own copies.
+   * A missing file is empty. Every byte is data, even a header or a byte order mark that an earlier
+   * build left there, since all nodes must go on with the same rows.
    */
   public static Map<String, List<byte[]>> foundingStatics(Path directory, Schema schema)
       throws IOException {
-    return statics(directory, schema, FactReader::keepingByteOrderMark);
-  }
-
-  private static Map<String, List<byte[]>> statics(
-      Path directory, Schema schema, UnaryOperator<FactReader> how) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new Malformed(directory + ": no such directory");
     }
@@ -56,7 +42,9 @@ public final class FactFiles {
           relation.name(),
           Files.exists(file)
               ? readAll(
-                  how.apply(new FactReader(file, relation, schema.layout(relation), "\t")), false)
+                  new FactReader(file, relation, schema.layout(relation), "\t")
+                      .keepingByteOrderMark(),
+                  false)
               : List.of());
     }
     return statics;
@@ -76,30 +64,6 @@ public final class FactFiles {
 
   public static Path path(Path directory, Relation relation) {
     return directory.resolve(relation.name() + ".facts");
-  }
-
-  /** For a relation of the schema, whose lines may leave out the columns that have defaults. */
-  public static List<byte[]> read(Path file, Relation relation, Schema schema) throws IOException {
-    return readAll(new FactReader(file, relation, schema.layout(relation), "\t"), false);
-  }
-
-  /**
-   * The same for the contents of such a file. It is empty if the tuples would take more than so
-   * many bytes, as short lines with long defaults can.
-   */
-  public static Optional<List<byte[]>> read(
-      byte[] text, Relation relation, Schema schema, long mostBytes) throws IOException {
-    try (var reader = new FactReader(text, relation, schema.layout(relation))) {
-      var tuples = new ArrayList<byte[]>();
-      for (long bytes = 0; reader.nextLine(); ) {
-        tuples.add(reader.values());
-        bytes += tuples.getLast().length;
-        if (bytes > mostBytes) {
-          return Optional.empty();
-        }
-      }
-      return Optional.of(tuples);
-    }
   }
 
   public static List<byte[]> read(Path file, Relation relation) throws IOException {

@@ -3,6 +3,7 @@ package dev.tallymark.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
@@ -49,6 +50,23 @@ class FactFilesTest {
     assertThat(FactFiles.foundingStatics(directory, schema).values().iterator().next())
         .map(Values::decode)
         .containsExactly(List.of("\uFEFFa"));
+  }
+
+  @Test
+  void aFleetsCopyHasTheRowsOfTheTableThatItWasFoundedWith(@TempDir Path directory)
+      throws IOException {
+    String declaration = ".static t(s: symbol, f: float, u: unsigned, at: time, n: number = 7)";
+    var schema = Language.schema(new Source("schema", declaration)).orElseThrow();
+    Path file = directory.resolve("t.facts");
+    Files.writeString(
+        file, "At, S, F, U\r1970-01-02, \" \"\"a\", 0.1, 18446744073709551615\r,,,\r");
+
+    List<byte[]> rows = TableFiles.read(file, schema.statics().getFirst(), schema);
+    Files.write(file, TableFiles.asFoundingCopy(rows, schema.statics().getFirst(), schema));
+
+    assertThat(FactFiles.foundingStatics(directory, schema).values().iterator().next())
+        .map(Values::decode)
+        .containsExactly(List.of(" \"a", Values.bits(0.1), -1L, 86_400_000L, 7L));
   }
 
   @Test

@@ -45,7 +45,7 @@ final class CsvTable implements RowReader {
   private char delimiterOf(RowText text) throws IOException {
     String first = text.firstLine();
     long line = Math.max(1, first.lines().count());
-    TextInput.requireUnicode(first, line);
+    TextInput.requirePlainText(first, line);
     Optional<Character> declared = Cells.declaredDelimiter(first);
     if (declared.isPresent()) {
       return declared.get();
@@ -97,6 +97,9 @@ final class CsvTable implements RowReader {
 
   /** If a row is short, the last columns that have defaults are the ones left out. */
   private Row readByPosition(String[] row, long line) throws BadInput {
+    if (fields.size() == 0 && List.of(row).equals(List.of("()"))) {
+      return new Row(line, new Object[0]);
+    }
     requireData(row, line);
     if (row.length < required || Cells.filledWidth(row) > fields.size()) {
       throw new BadInput(

@@ -38,7 +38,7 @@ final class Header {
   /** Comes first, because a line that is no header has values, which no message may show. */
   private void requireEveryColumn(long line) throws BadInput {
     for (String name : names) {
-      TextInput.requireUnicode(name, line);
+      TextInput.requirePlainText(name, line);
     }
     String lacking = lacking(names, fields);
     if (!lacking.isEmpty()) {

@@ -37,6 +37,23 @@ public final class TextInput {
     }
   }
 
+  /** All the text, without a byte order mark. */
+  public static String readAll(InputStream bytes) throws IOException {
+    String text = decode(bytes).readAllAsString();
+    long number = 0;
+    for (String line : text.lines().toList()) {
+      requirePlainText(line, ++number);
+    }
+    return text;
+  }
+
+  static void requirePlainText(String text, long line) throws BadInput {
+    requireUnicode(text, line);
+    if (text.indexOf('\0') >= 0) {
+      throw new BadInput(line, "has a NUL, as UTF-16 does. Save the file as UTF-8");
+    }
+  }
+
   static BufferedReader decode(InputStream bytes) throws IOException {
     return new BufferedReader(
         new InputStreamReader(

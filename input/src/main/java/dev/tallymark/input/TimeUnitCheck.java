@@ -52,7 +52,9 @@ public final class TimeUnitCheck {
   private final long recentFrom;
   private final long recentThrough;
   private final Map<Calendar, BadInput> firstDoubts = new EnumMap<>(Calendar.class);
-  private long rows;
+
+  /** Times that are a date in some other unit. */
+  private long doubtful;
 
   /** Rows whose clock is small, and a date in no other unit. */
   private long plainlySmall;
@@ -66,7 +68,6 @@ public final class TimeUnitCheck {
   }
 
   public void see(Row row) {
-    rows++;
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).type() == Field.Type.TIME
           && row.value(i) instanceof Long time
@@ -79,9 +80,9 @@ public final class TimeUnitCheck {
     }
   }
 
-  /** Whether {@link #require} would refuse the rows so far under any calendar. */
-  public boolean hasDoubts() {
-    return firstDoubts.containsKey(judgedAs(Calendar.REAL));
+  /** Once a file has passed. Its small times still vouch for those of the next. */
+  public void forgetDoubts() {
+    firstDoubts.clear();
   }
 
   /** Refuses the first doubtful time of the rows so far. */
@@ -94,7 +95,7 @@ public final class TimeUnitCheck {
 
   /** A few stray rows, as from a scanner that has lost its clock, do not vouch for the rest. */
   private Calendar judgedAs(Calendar ofDepot) {
-    return 10 * plainlySmall >= rows ? Calendar.SMALL : ofDepot;
+    return 10 * plainlySmall >= doubtful ? Calendar.SMALL : ofDepot;
   }
 
   private boolean noteDoubt(long time, Field field, long line) {
@@ -111,6 +112,7 @@ public final class TimeUnitCheck {
           firstDoubts.put(calendar, new BadInput(line, reason));
         }
       }
+      doubtful++;
       return true;
     }
     return false;

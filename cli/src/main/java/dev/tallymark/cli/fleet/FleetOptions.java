@@ -3,6 +3,7 @@ package dev.tallymark.cli.fleet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.FactFiles;
+import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Retention;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -148,14 +150,17 @@ final class FleetOptions {
           "--static must name a directory, with REL.facts for each static relation.");
     }
     if (statics != null) {
-      Inputs.statics(checked, statics);
+      Map<String, List<byte[]>> tables = Inputs.statics(checked, statics);
       for (Relation relation : checked.statics()) {
         Path file = FactFiles.path(statics, relation);
         if (!Files.exists(file)) {
           System.err.println(
               "warning: there is no " + file + ", so `" + relation.name() + "` is empty");
         }
-        FleetDir.write(FactFiles.path(dir.statics(), relation), tableIn(file));
+        List<byte[]> rows = requireNonNull(tables.get(relation.name()));
+        FleetDir.write(
+            FactFiles.path(dir.statics(), relation),
+            TableFiles.asFoundingCopy(rows, relation, checked));
       }
     }
     FleetDir.write(dir.schemaFile(), contentOf(schema));
@@ -210,11 +215,9 @@ final class FleetOptions {
           "This fleet was founded with another retention. Leave that option out to start it, and change it with PUT /v1/retention.");
     }
     if (statics != null) {
-      for (Path kept : Folders.list(dir.statics())) {
-        agree(
-            dir,
-            "--static",
-            Arrays.equals(tableIn(kept), tableIn(statics.resolve(kept.getFileName()))));
+      Schema founded = Inputs.schema(dir.schemaFile());
+      for (Relation relation : founded.statics()) {
+        agree(dir, "--static", isFoundingTable(dir, statics, relation, founded));
       }
     }
     // No answer depends on them, so these alone may change.
@@ -226,6 +229,21 @@ final class FleetOptions {
       throw new BadConfig(
           "The fleet in %s was founded with another %s. Leave that option out to start it, or use a new --dir."
               .formatted(dir.root(), option));
+    }
+  }
+
+  /** An earlier build kept the file as it was, and not the rows that it read there. */
+  private static boolean isFoundingTable(FleetDir dir, Path given, Relation relation, Schema schema)
+      throws IOException {
+    Path file = FactFiles.path(given, relation);
+    byte[] kept = tableIn(FactFiles.path(dir.statics(), relation));
+    try {
+      return Arrays.equals(kept, tableIn(file))
+          || Arrays.equals(
+              kept,
+              TableFiles.asFoundingCopy(TableFiles.read(file, relation, schema), relation, schema));
+    } catch (FactFiles.Malformed e) {
+      throw new BadConfig(String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
-import dev.tallymark.cli.remote.Rows.Row;
 import dev.tallymark.client.Calls;
 import dev.tallymark.client.Posted;
 import dev.tallymark.client.Refused;
@@ -31,18 +30,14 @@ final class FactSender {
   }
 
   /** One late row gets its whole batch refused, so the others go again without it. */
-  int send(String stream, List<Row> batch) throws IOException, InterruptedException {
+  int send(String stream, List<FactRow> batch) throws IOException, InterruptedException {
     String depot = batch.getFirst().depot();
-    if (fleet.urls().isEmpty() && !sites.containsKey(depot) && !fleet.depots().contains(depot)) {
-      throw new Failure(
-          Exit.NO, batch.getFirst().place() + ": this line's depot is not in cluster.json.");
-    }
     Calls site = site(depot);
     int total = 0;
     String path = "/v1/facts/" + RemoteCommand.segment(stream) + (keepLate ? "?late=keep" : "");
-    for (List<Row> rows = batch; !rows.isEmpty(); ) {
+    for (List<FactRow> rows = batch; !rows.isEmpty(); ) {
       try {
-        Posted posted = site.postLines(path, rows.stream().map(Row::fact).toList());
+        Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList());
         int stored = withoutLate(rows.subList(0, posted.lines()), posted.reply(), Late.KEPT).size();
         receipt.stored(depot, stored);
         total += stored;
@@ -76,7 +71,7 @@ final class FactSender {
     return total;
   }
 
-  private List<Row> withoutLate(List<Row> rows, JsonNode reply, Late why) {
+  private List<FactRow> withoutLate(List<FactRow> rows, JsonNode reply, Late why) {
     var late = new BitSet();
     reply.path("late").forEach(line -> late.set(line.asInt()));
     late.stream().forEach(line -> receipt.late(rows.get(line), why));

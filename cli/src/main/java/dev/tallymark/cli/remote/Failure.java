@@ -3,6 +3,7 @@ package dev.tallymark.cli.remote;
 import dev.tallymark.client.Refused;
 import dev.tallymark.client.Superseded;
 import dev.tallymark.server.Json;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpTimeoutException;
@@ -39,6 +40,7 @@ public final class Failure extends RuntimeException {
         switch (e) {
           case NoSuchFileException _ -> "there is no such file";
           case AccessDeniedException _ -> "permission denied";
+          case EOFException _ -> "it is cut short";
           case CharacterCodingException _ -> "it is not UTF-8 text";
           default -> String.valueOf(e.getMessage());
         };

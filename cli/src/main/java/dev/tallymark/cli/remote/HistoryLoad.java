@@ -1,7 +1,6 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
-import dev.tallymark.cli.remote.Rows.Row;
 import dev.tallymark.cli.remote.SortedRun.Dated;
 import dev.tallymark.client.Refused;
 import dev.tallymark.server.Json;
@@ -93,8 +92,8 @@ final class HistoryLoad {
   }
 
   /** Returns a sentence on how it has left the depots. */
-  String run(SortedHistory history, char delimiter) throws IOException, InterruptedException {
-    history.sort(delimiter, this::tell);
+  String run(SortedHistory history) throws IOException, InterruptedException {
+    history.sort(this::tell);
     SortedHistory.Progress begun = history.progress();
     checkDepots(begun.depots(), begun.sentBefore() == Long.MAX_VALUE);
     send(history);
@@ -200,7 +199,7 @@ final class HistoryLoad {
 
   private void sendAndClose(List<Dated> batch, long through)
       throws IOException, InterruptedException {
-    var byDepot = new TreeMap<String, Map<String, List<Row>>>();
+    var byDepot = new TreeMap<String, Map<String, List<FactRow>>>();
     for (Dated one : batch) {
       byDepot
           .computeIfAbsent(one.row().depot(), _ -> new TreeMap<>())
@@ -223,7 +222,7 @@ final class HistoryLoad {
     }
   }
 
-  private int sendStreams(Map<String, List<Row>> ofOneDepot)
+  private int sendStreams(Map<String, List<FactRow>> ofOneDepot)
       throws IOException, InterruptedException {
     int stored = 0;
     for (var stream : ofOneDepot.entrySet()) {

@@ -1,36 +1,54 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.cli.remote.Receipt.Late;
-import dev.tallymark.cli.remote.Rows.Row;
+import dev.tallymark.input.TimeUnitCheck.Calendar;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark ingest}. */
 @Command(
     name = "ingest",
-    description = "Sends facts from CSV or NDJSON files to their depots.",
+    description = "Sends facts from CSV or JSON files to their depots.",
     footer = {
-      "%nA CSV file's first line names its columns. Each row goes to the depot in its owner column. A depot stores a fact once, so it is safe to run this again, unless a column that was left out has been added since.",
+      "%nA CSV file's first line names its columns. Each row goes to the depot in its owner column. A depot stores a fact once, so it is safe to run this again.",
       "Example: tallymark ingest scan monday.csv --late-rows late.ndjson",
       "Example: tallymark ingest --history archive"
     })
 public final class IngestCommand extends RemoteCommand {
   private static final int LATE_SHOWN = 10;
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A depot parses one while it syncs another, which pays for reading the files twice. */
+  private static final int BATCHES_IN_FLIGHT = 3;
+
+  private static final Duration MOST_AHEAD = Duration.ofDays(1);
+  private static final Map<String, TimeUnit> UNITS =
+      Map.of(
+          "s",
+          TimeUnit.SECONDS,
+          "ms",
+          TimeUnit.MILLISECONDS,
+          "us",
+          TimeUnit.MICROSECONDS,
+          "ns",
+          TimeUnit.NANOSECONDS);
 
   @Parameters(index = "0", arity = "0..1", paramLabel = "STREAM", description = "Such as scan.")
   private String stream = "";
@@ -60,13 +78,28 @@ public final class IngestCommand extends RemoteCommand {
   @Option(
       names = "--delimiter",
       paramLabel = "C",
-      description = "Between the fields of CSV; tab for a tab. Default: a comma.")
-  private String delimiter = ",";
+      description = "Between the fields of CSV; tab for a tab. Default: the one in the header.")
+  private @Nullable String delimiter;
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      description =
+          "Leaves this column of the files out, even once the stream has it. May be repeated. Any other column that the stream lacks is refused.")
+  private List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--time-unit",
+      paramLabel = "UNIT",
+      description =
+          "Of times that are written as numbers: s, ms, us or ns. Default: ms, and numbers that look like another unit are refused.")
+  private @Nullable String timeUnit;
 
   @ArgGroup(exclusive = false, heading = "%nLoading history:%n")
   private HistoryLoad.@Nullable Options history;
 
   private Receipt receipt = new Receipt(Optional.empty());
+  private long toldAt = System.nanoTime();
 
   @Override
   Duration usualTimeout() {
@@ -81,14 +114,12 @@ public final class IngestCommand extends RemoteCommand {
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
-    if (delimiter.length() != 1 && !delimiter.equals("tab")) {
-      throw Failure.usage("A delimiter is one character, or tab.");
-    }
+    StreamFiles.Options reading = readingOptions();
     if (history == null ? files.isEmpty() : !stream.isEmpty()) {
       throw Failure.usage("Give a stream and its files, or else --history DIR.");
     }
     if (history != null) {
-      return loadHistory(fleet, history);
+      return loadHistory(fleet, history, reading);
     }
     for (String file : files) {
       if (!file.equals("-") && !Files.isReadable(Path.of(file))) {
@@ -101,12 +132,11 @@ public final class IngestCommand extends RemoteCommand {
         throw Failure.usage("--late-rows must not be one of the files that are read.");
       }
     }
-    var streams = new Streams(fleet, this::note);
+    var streams = new Streams(fleet);
     if (!streams.known().containsKey(stream)) {
       streams.confirm();
     }
-    JsonNode columns = streams.known().get(stream);
-    if (columns == null) {
+    if (!streams.known().containsKey(stream)) {
       throw Failure.usage(
           "`"
               + stream
@@ -115,23 +145,16 @@ public final class IngestCommand extends RemoteCommand {
               + ".");
     }
     receipt = new Receipt(Optional.ofNullable(lateFile));
+    StreamFiles reader = streams.reader(stream, reading, streams.calendar());
+    checkFiles(fleet, reader);
     var sender = new FactSender(fleet, receipt, keepLate);
     boolean complete = false;
     try (var _ = receipt;
-        var intake =
-            new Intake(files, columns, header -> streams.columnsFor(stream, header), separator())) {
-      long told = System.nanoTime();
-      for (List<Row> rows = intake.next(); !rows.isEmpty(); rows = intake.next()) {
-        var byDepot =
-            rows.stream()
-                .collect(
-                    Collectors.groupingBy(Row::depot, LinkedHashMap::new, Collectors.toList()));
-        Together.each(byDepot.values(), own -> sender.send(stream, own));
-        if (System.nanoTime() - told > PROGRESS_NANOS) {
-          told = System.nanoTime();
-          note(rows.getLast().place() + ": " + receipt.summary());
-        }
-      }
+        var intake = new Intake(files, reader)) {
+      // A sender that waits for a pipe would keep another's failure from being told.
+      int senders = files.stream().allMatch(StreamFiles::canBeReadTwice) ? BATCHES_IN_FLIGHT : 1;
+      var stopped = new AtomicBoolean();
+      Together.each(Collections.nCopies(senders, intake), own -> sendBatches(own, sender, stopped));
       complete = true;
     } finally {
       report(complete);
@@ -141,27 +164,97 @@ public final class IngestCommand extends RemoteCommand {
         : Exit.IN_PART;
   }
 
-  private Exit loadHistory(Fleet fleet, HistoryLoad.Options options)
+  /** Until the rows end, or some sender fails. Returns how many it has stored. */
+  private long sendBatches(Intake intake, FactSender sender, AtomicBoolean stopped)
+      throws IOException, InterruptedException {
+    long stored = 0;
+    try {
+      while (!stopped.get()) {
+        List<FactRow> rows = intake.next();
+        if (rows.isEmpty()) {
+          break;
+        }
+        var byDepot =
+            rows.stream()
+                .collect(
+                    Collectors.groupingBy(FactRow::depot, LinkedHashMap::new, Collectors.toList()));
+        for (int count : Together.each(byDepot.values(), own -> sender.send(stream, own))) {
+          stored += count;
+        }
+        tellProgress(rows.getLast());
+      }
+    } finally {
+      stopped.set(true);
+    }
+    return stored;
+  }
+
+  private synchronized void tellProgress(FactRow last) {
+    if (System.nanoTime() - toldAt > PROGRESS_NANOS) {
+      toldAt = System.nanoTime();
+      note(last.place() + ": " + receipt.summary());
+    }
+  }
+
+  private Exit loadHistory(Fleet fleet, HistoryLoad.Options options, StreamFiles.Options reading)
       throws IOException, InterruptedException {
     receipt = new Receipt(Optional.ofNullable(lateFile));
     try (var _ = receipt) {
-      var streams = new Streams(fleet, this::note);
+      var streams = new Streams(fleet);
       var sorted =
           new SortedHistory(
               options.directory,
               options.work(),
               streams.known(),
-              streams::columnsFor,
+              reading,
+              // The depots are about to follow the time of day.
+              name -> streams.reader(name, reading, Calendar.REAL),
               SortedHistory.Limits.USUAL);
       var load = new HistoryLoad(options, fleet, receipt, keepLate, this::note);
-      String outcome = load.run(sorted, separator());
+      String outcome = load.run(sorted);
       show(receipt.asJson().put("complete", true), () -> say(receipt.summary() + ". " + outcome));
       return receipt.count(Late.EXPIRED) == 0 ? Exit.DONE : Exit.IN_PART;
     }
   }
 
-  private char separator() {
-    return delimiter.equals("tab") ? '\t' : delimiter.charAt(0);
+  private StreamFiles.Options readingOptions() {
+    if (delimiter != null && !delimiter.matches("tab|[^\"\\r\\n]")) {
+      throw Failure.usage("A delimiter is one character other than a quote, or tab.");
+    }
+    if (timeUnit != null && !UNITS.containsKey(timeUnit)) {
+      throw Failure.usage("--time-unit is s, ms, us or ns.");
+    }
+    return new StreamFiles.Options(
+        Optional.ofNullable(delimiter).map(one -> one.equals("tab") ? '\t' : one.charAt(0)),
+        ignored,
+        Optional.ofNullable(timeUnit).map(UNITS::get));
+  }
+
+  /** Reads the files through once, so that nothing is stored if any line of them is bad. */
+  private void checkFiles(Fleet fleet, StreamFiles reader)
+      throws IOException, InterruptedException {
+    long[] latest = {System.currentTimeMillis() + MOST_AHEAD.toMillis()};
+    var furthestAhead = new ArrayList<FactRow>();
+    try {
+      for (String file : files.stream().filter(StreamFiles::canBeReadTwice).toList()) {
+        reader.read(
+            file,
+            row -> {
+              if (reader.clockOf(row) > latest[0]) {
+                latest[0] = reader.clockOf(row);
+                furthestAhead.clear();
+                furthestAhead.add(reader.fact(file, row));
+              }
+            });
+      }
+      // Only its depot can say whether that row is too far ahead, so it goes before all others.
+      if (!furthestAhead.isEmpty()) {
+        new FactSender(fleet, new Receipt(Optional.empty()), keepLate).send(stream, furthestAhead);
+      }
+    } catch (Failure e) {
+      show(receipt.asJson().put("complete", false), () -> {});
+      throw e.exit() == Exit.NO ? new Failure(Exit.NO, e.getMessage() + " Nothing was stored.") : e;
+    }
   }
 
   private void report(boolean complete) {

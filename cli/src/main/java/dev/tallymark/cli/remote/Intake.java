@@ -1,21 +1,11 @@
 package dev.tallymark.cli.remote;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tallymark.cli.remote.Rows.Row;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Reads files ahead on a thread of its own, so that a slow pipe's rows do not wait for a full
@@ -26,10 +16,9 @@ final class Intake implements AutoCloseable {
   // Even at three bytes a character this is well below what a depot takes at once.
   private static final int BATCH_CHARS = 2 << 20;
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final Row END = new Row("", 0, "", "");
+  private static final FactRow END = new FactRow("", 0, "", "");
 
-  private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(ROWS_AHEAD);
-  private final Rows.NewestColumns newest;
+  private final BlockingQueue<FactRow> rows = new ArrayBlockingQueue<>(ROWS_AHEAD);
   private final Thread reader;
 
   /** Until the last row has been read, so that a reader that dies cannot pass for the end. */
@@ -38,18 +27,17 @@ final class Intake implements AutoCloseable {
 
   private boolean ended;
 
-  Intake(List<String> files, JsonNode columns, Rows.NewestColumns newest, char delimiter) {
-    this.newest = newest;
-    reader = Thread.ofPlatform().daemon().unstarted(() -> readAll(files, columns, delimiter));
+  Intake(List<String> files, StreamFiles stream) {
+    reader = Thread.ofPlatform().daemon().unstarted(() -> readAll(files, stream));
     reader.start();
   }
 
-  /** Empty at the end. A bad line is thrown once the rows before it have been handed over. */
-  List<Row> next() throws InterruptedException {
-    var batch = new ArrayList<Row>();
+  /** Empty at the end. A bad line is thrown in place of the batch that it is in. */
+  synchronized List<FactRow> next() throws InterruptedException {
+    var batch = new ArrayList<FactRow>();
     long due = 0;
     for (long chars = 0; !ended && chars < BATCH_CHARS; ) {
-      Row row =
+      FactRow row =
           batch.isEmpty() ? rows.take() : rows.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (row == null) {
         break;
@@ -62,17 +50,17 @@ final class Intake implements AutoCloseable {
       }
     }
     RuntimeException found = failure;
-    if (batch.isEmpty() && found != null) {
+    if (ended && found != null) {
       throw found;
     }
     return batch;
   }
 
-  private void readAll(List<String> files, JsonNode columns, char delimiter) {
+  private void readAll(List<String> files, StreamFiles stream) {
     try {
       try {
         for (String file : files) {
-          read(file, columns, delimiter);
+          stream.read(file, row -> rows.put(stream.fact(file, row)));
         }
         failure = null;
       } catch (RuntimeException e) {
@@ -82,15 +70,6 @@ final class Intake implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       // Nobody wants the rest.
-    }
-  }
-
-  private void read(String file, JsonNode columns, char delimiter) throws InterruptedException {
-    try (InputStream bytes = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
-      new Rows(file.equals("-") ? "stdin" : file, columns, newest, rows::put)
-          .read(new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder())), delimiter);
-    } catch (IOException e) {
-      throw Failure.ofFile(file, e);
     }
   }
 

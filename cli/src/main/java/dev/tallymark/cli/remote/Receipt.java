@@ -1,6 +1,5 @@
 package dev.tallymark.cli.remote;
 
-import dev.tallymark.cli.remote.Rows.Row;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.io.Writer;
@@ -38,7 +37,7 @@ final class Receipt implements AutoCloseable {
     }
   }
 
-  private record LateRow(Row row, Late why) {}
+  private record LateRow(FactRow row, Late why) {}
 
   private final Optional<Path> lateFile;
   private final List<LateRow> listed = new ArrayList<>();
@@ -63,7 +62,7 @@ final class Receipt implements AutoCloseable {
     retries++;
   }
 
-  synchronized void late(Row row, Late why) {
+  synchronized void late(FactRow row, Late why) {
     if (late[why.ordinal()]++ == 0 && why == Late.REFUSED) {
       firstRefused = describe(new LateRow(row, why));
     }

@@ -3,35 +3,26 @@ package dev.tallymark.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.cli.remote.Rows.Row;
 import dev.tallymark.cli.remote.SortedRun.Dated;
-import dev.tallymark.language.core.IsoTime;
-import dev.tallymark.server.Json;
 import dev.tallymark.server.config.FleetDir;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -49,12 +40,11 @@ final class SortedHistory {
   }
 
   /**
-   * @param inputs a digest of the files' names, sizes and times, and of the columns that they were
-   *     read with
+   * @param inputs a digest of the files' names, sizes and times, and of the columns and options
+   *     that they were read with
    * @param filesRead the runs have all rows of so many files, and {@code rowsRead} of the next
    * @param sentBefore once the greatest {@code long}, some fleet has had every row, and its depots
    *     may close by the clock already
-   * @param lookups those that the runs rest on. An earlier build did not note them.
    */
   record Progress(
       String inputs,
@@ -63,17 +53,7 @@ final class SortedHistory {
       long rows,
       List<String> runs,
       List<String> depots,
-      long sentBefore,
-      @Nullable List<Lookup> lookups) {}
-
-  /** The columns that the catalog confirmed, for a header with names that a depot did not know. */
-  record Lookup(String stream, List<String> header, String columns) {}
-
-  /** As {@link Rows.NewestColumns}, for any stream. */
-  @FunctionalInterface
-  interface NewestColumns {
-    JsonNode of(String stream, List<String> header) throws InterruptedException;
-  }
+      long sentBefore) {}
 
   private record Input(String stream, Path file) {}
 
@@ -82,11 +62,11 @@ final class SortedHistory {
 
   private final Path work;
   private final Map<String, JsonNode> streams;
-  private final NewestColumns newest;
+  private final Function<String, StreamFiles> readerOf;
+  private final Map<String, StreamFiles> readers = new HashMap<>();
   private final Limits limits;
   private final List<Input> inputs = new ArrayList<>();
   private final List<Dated> unsorted = new ArrayList<>();
-  private final Set<Lookup> lookups = new LinkedHashSet<>();
   private long unsortedChars;
   private Progress progress;
 
@@ -95,14 +75,15 @@ final class SortedHistory {
       Path directory,
       Path work,
       Map<String, JsonNode> streams,
-      NewestColumns newest,
+      StreamFiles.Options options,
+      Function<String, StreamFiles> readerOf,
       Limits limits) {
-    this.newest = newest;
+    this.readerOf = readerOf;
     this.work = work;
     this.streams = streams;
     this.limits = limits;
     try {
-      String digest = findInputs(directory);
+      String digest = findInputs(directory, options);
       Files.createDirectories(
           work, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       Progress saved =
@@ -110,7 +91,7 @@ final class SortedHistory {
       progress =
           saved != null && saved.inputs.equals(digest)
               ? saved
-              : new Progress(digest, 0, 0, 0, List.of(), List.of(), Long.MIN_VALUE, List.of());
+              : new Progress(digest, 0, 0, 0, List.of(), List.of(), Long.MIN_VALUE);
     } catch (IOException e) {
       throw Failure.ofFile(directory, e);
     }
@@ -121,15 +102,12 @@ final class SortedHistory {
   }
 
   /** Reads the files that it has not read yet. A bad line stops it, before anything is sent. */
-  void sort(char delimiter, Consumer<String> tell) throws InterruptedException {
+  void sort(Consumer<String> tell) throws InterruptedException {
     Path current = work;
     try {
-      if (!hasSameColumns()) {
-        deleteRows();
-      }
       for (int file = progress.filesRead; file < inputs.size(); file++) {
         current = inputs.get(file).file;
-        read(file, file == progress.filesRead ? progress.rowsRead : 0, delimiter, tell);
+        read(file, file == progress.filesRead ? progress.rowsRead : 0, tell);
       }
       current = work;
       spill(inputs.size(), 0);
@@ -142,25 +120,6 @@ final class SortedHistory {
     } catch (UncheckedIOException e) {
       throw Failure.ofFile(work, requireNonNull(e.getCause()));
     }
-  }
-
-  /** A column that was left out may have been added since, and the depot may not know that yet. */
-  private boolean hasSameColumns() throws InterruptedException {
-    if (progress.lookups == null) {
-      return false;
-    }
-    for (Lookup earlier : progress.lookups) {
-      if (!lookUp(earlier.stream, earlier.header).toString().equals(earlier.columns)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private JsonNode lookUp(String stream, List<String> header) throws InterruptedException {
-    JsonNode columns = newest.of(stream, header);
-    lookups.add(new Lookup(stream, header, columns.toString()));
-    return columns;
   }
 
   SortedRun open() throws IOException {
@@ -186,8 +145,8 @@ final class SortedHistory {
     deleteRunsBut(List.of());
   }
 
-  private String findInputs(Path directory) throws IOException {
-    var description = new StringBuilder();
+  private String findInputs(Path directory, StreamFiles.Options options) throws IOException {
+    var description = new StringBuilder(options.toString());
     for (Path folder : list(directory)) {
       String stream = String.valueOf(folder.getFileName());
       if (stream.startsWith(".")
@@ -222,24 +181,18 @@ final class SortedHistory {
     return UUID.nameUUIDFromBytes(description.toString().getBytes(UTF_8)).toString();
   }
 
-  private void read(int file, long skipped, char delimiter, Consumer<String> tell)
-      throws IOException, InterruptedException {
+  private void read(int file, long skipped, Consumer<String> tell) throws InterruptedException {
     Input input = inputs.get(file);
-    JsonNode columns = requireNonNull(streams.get(input.stream));
-    String clock =
-        columns
-            .valueStream()
-            .filter(column -> column.path("role").asString().equals("clock"))
-            .findFirst()
-            .orElseThrow()
-            .path("name")
-            .asString();
+    StreamFiles reader = readers.computeIfAbsent(input.stream, readerOf);
+    String name = input.file.toString();
     long[] seen = {0};
-    Rows.Sink sink =
+    reader.read(
+        name,
         row -> {
           if (++seen[0] > skipped) {
-            unsorted.add(new Dated(clockOf(row, clock), input.stream, row));
-            unsortedChars += row.fact().length() + ROW_OVERHEAD_CHARS;
+            FactRow fact = reader.fact(name, row);
+            unsorted.add(new Dated(reader.clockOf(row), input.stream, fact));
+            unsortedChars += fact.fact().length() + ROW_OVERHEAD_CHARS;
           }
           if (unsortedChars >= limits.runChars) {
             spill(file, seen[0]);
@@ -247,27 +200,7 @@ final class SortedHistory {
                 "Sorting file %d of %d: %s so far"
                     .formatted(file + 1, inputs.size(), Table.count(progress.rows, "row")));
           }
-        };
-    try (SeekableByteChannel raw = Files.newByteChannel(input.file);
-        InputStream bytes =
-            input.file.toString().endsWith(".gz")
-                ? new WholeGzip(raw)
-                : Channels.newInputStream(raw)) {
-      new Rows(input.file.toString(), columns, header -> lookUp(input.stream, header), sink)
-          .read(new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder())), delimiter);
-    }
-  }
-
-  private static long clockOf(Row row, String column) {
-    JsonNode value = Json.MAPPER.readTree(row.fact()).path(column);
-    OptionalLong clock =
-        value.isString()
-            ? IsoTime.parse(value.stringValue())
-            : value.isIntegralNumber() && value.canConvertToLong()
-                ? OptionalLong.of(value.longValue())
-                : OptionalLong.empty();
-    return clock.orElseThrow(
-        () -> new Failure(Exit.NO, row.place() + ": this line has no time in `" + column + "`."));
+        });
   }
 
   private void spill(int filesRead, long rowsRead) {
@@ -325,16 +258,7 @@ final class SortedHistory {
       long sentBefore)
       throws IOException {
     boolean otherRuns = !runs.equals(progress.runs);
-    progress =
-        new Progress(
-            progress.inputs,
-            filesRead,
-            rowsRead,
-            rows,
-            runs,
-            depots,
-            sentBefore,
-            List.copyOf(lookups));
+    progress = new Progress(progress.inputs, filesRead, rowsRead, rows, runs, depots, sentBefore);
     FleetDir.writeJson(progressFile(), progress);
     if (otherRuns) {
       deleteRunsBut(runs);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
-import dev.tallymark.cli.remote.Rows.Row;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows in the order of their clocks, merged from the files that {@link #write} has made. */
 final class SortedRun implements Closeable {
-  record Dated(long clock, String stream, Row row) {}
+  record Dated(long clock, String stream, FactRow row) {}
 
   @FunctionalInterface
   interface Source {
@@ -82,7 +81,8 @@ final class SortedRun implements Closeable {
       long clock = in.readLong();
       long line = in.readLong();
       heads.add(
-          new Head(new Dated(clock, text(in), new Row(text(in), line, text(in), text(in))), in));
+          new Head(
+              new Dated(clock, text(in), new FactRow(text(in), line, text(in), text(in))), in));
     }
   }
 

@@ -1,6 +1,10 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.input.BadInput;
+import dev.tallymark.input.TextInput;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,7 +28,7 @@ public final class StaticCommand extends RemoteCommand {
       arity = "0..1",
       paramLabel = "FILE",
       description =
-          "The whole new table, with tabs between its values. It takes the admin's token.")
+          "The whole new table, with tabs between its values, or as CSV or JSON. It takes the admin's token.")
   private @Nullable String file;
 
   @Option(
@@ -34,6 +38,16 @@ public final class StaticCommand extends RemoteCommand {
       description =
           "It holds for the answers that become final after this time. Default: the earliest time that no subscriber has passed.")
   private @Nullable Long from;
+
+  private static String textOf(String file) {
+    try (InputStream bytes = file.equals("-") ? System.in : TextInput.open(Path.of(file))) {
+      return TextInput.readAll(bytes);
+    } catch (BadInput e) {
+      throw Failure.usage(e.describe(file) + ".");
+    } catch (IOException e) {
+      throw Failure.ofFile(file, e);
+    }
+  }
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
@@ -51,9 +65,7 @@ public final class StaticCommand extends RemoteCommand {
       return show(reply, () -> table.print(out()));
     }
     JsonNode reply =
-        fleet
-            .asAdmin()
-            .call("PUT", from == null ? path : path + "?from=" + from, Whereabouts.read(file));
+        fleet.asAdmin().call("PUT", from == null ? path : path + "?from=" + from, textOf(file));
     reply.path("warnings").forEach(warning -> note("warning: " + warning.asString()));
     return show(
         reply,

@@ -2,13 +2,14 @@ package dev.tallymark.cli.remote;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.input.Field;
+import dev.tallymark.input.TimeUnitCheck.Calendar;
 import java.io.IOException;
-import java.util.HashSet;
+import java.io.InterruptedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -17,15 +18,30 @@ import tools.jackson.databind.JsonNode;
  */
 final class Streams {
   private final Fleet fleet;
-  private final Consumer<String> note;
-  private final Set<String> noted = new HashSet<>();
+  private final JsonNode firstReply;
   private Map<String, JsonNode> columns;
   private boolean confirmed;
 
-  Streams(Fleet fleet, Consumer<String> note) throws IOException, InterruptedException {
+  Streams(Fleet fleet) throws IOException, InterruptedException {
     this.fleet = fleet;
-    this.note = note;
-    columns = columnsIn(fleet.atAnyDepot().get("/v1/schema"));
+    firstReply = fleet.atAnyDepot().get("/v1/schema");
+    columns = columnsIn(firstReply);
+  }
+
+  /** Those that the command can reach. */
+  Set<String> depots() {
+    return fleet.urls().isEmpty()
+        ? Set.copyOf(fleet.depots())
+        : Set.of(firstReply.path("depot").asString());
+  }
+
+  Calendar calendar() {
+    if (firstReply.path("clock").asString("").equals("wall")
+        || firstReply.path("fleet_clock").asString("").equals("wall")) {
+      return Calendar.REAL;
+    }
+    JsonNode close = firstReply.path("greatest_close");
+    return close.isNumber() ? Calendar.closedThrough(close.asLong()) : Calendar.UNKNOWN;
   }
 
   /** The columns of each stream, by its name. */
@@ -52,18 +68,23 @@ final class Streams {
   }
 
   /** The stream's true columns, for a file whose header has names that the known ones lack. */
-  synchronized JsonNode columnsFor(String stream, List<String> header) throws InterruptedException {
-    confirm();
-    JsonNode own = requireNonNull(columns.get(stream));
-    List<String> names = own.valueStream().map(column -> column.path("name").asString()).toList();
-    for (String name : header) {
-      if (!names.contains(name) && noted.add(stream + " " + name)) {
-        note.accept(
-            "warning: %s has no column `%s`, so that is left out. If it is added later, do not send these rows again with it: they would be new facts."
-                .formatted(stream, name));
-      }
+  synchronized List<Field> newestColumns(String stream) throws InterruptedIOException {
+    try {
+      confirm();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("it was interrupted");
     }
-    return own;
+    return Field.listOf(requireNonNull(columns.get(stream)));
+  }
+
+  StreamFiles reader(String stream, StreamFiles.Options options, Calendar calendar) {
+    return new StreamFiles(
+        stream,
+        requireNonNull(known().get(stream)),
+        () -> newestColumns(stream),
+        options,
+        new StreamFiles.Destination(depots(), calendar));
   }
 
   private static Map<String, JsonNode> columnsIn(JsonNode schema) {

@@ -42,10 +42,8 @@ public final class Times {
         OptionalLong ago =
             text.equals("now") ? OptionalLong.of(0) : span(text.replaceFirst("^now-", ""));
         time = ago.isEmpty() ? ago : OptionalLong.of(System.currentTimeMillis() - ago.getAsLong());
-      } else if (text.matches("-?\\d+|.*T.*")) {
-        time = Notation.parse(text, Type.TIME);
       } else {
-        time = span(text);
+        time = SPAN.matcher(text).matches() ? span(text) : Notation.parse(text, Type.TIME);
       }
       return time.orElseThrow(
           () ->

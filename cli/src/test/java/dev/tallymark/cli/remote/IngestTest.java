@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
-import dev.tallymark.cli.KnownBug;
 import dev.tallymark.cli.remote.FakeNodes.Reply;
 import dev.tallymark.cli.remote.FakeNodes.Request;
 import java.io.ByteArrayOutputStream;
@@ -128,8 +127,9 @@ class IngestTest {
   @Test
   void aColumnThatTheDepotHadNotHeardOfKeepsItsValue() throws Exception {
     Path file = write("archive/scan/a.csv", "depot,at,weight,remark\nd0,1,750,none\n");
-    assertThat(ingest(this::depot, "scan", file).exits(0)).contains("no column `remark`");
-    loadHistory(this::depot).exits(0);
+    ingest(this::depot, "scan", file, "--ignore-column", "remark").exits(0);
+    ingest(this::depot, "--history", temp.resolve("archive"), "--ignore-column", "scan.remark")
+        .exits(0);
     assertThat(stored).singleElement().asString().contains("\"weight\":750");
   }
 
@@ -147,7 +147,6 @@ class IngestTest {
   }
 
   @Test
-  @KnownBug("the facts of one row")
   void aRowIsStoredOnceThoughAColumnThatWasLeftOutHasBeenAdded() throws Exception {
     Path file = write("a.csv", "depot,at,weight\nd0,1,750\n");
     FakeNodes.Script beforeTheColumn =
@@ -155,10 +154,72 @@ class IngestTest {
             request.target().startsWith("/v1/schema")
                 ? Reply.ok(SCHEMA.formatted("'confirmed': true,", ""))
                 : depot(request);
-    assertThat(ingest(beforeTheColumn, "scan", file).exits(0))
-        .contains("do not send these rows again");
-    ingest(this::depot, "scan", file);
+    assertThat(ingest(beforeTheColumn, "scan", file).exits(1))
+        .contains("a.csv:1:", "`weight`", "--ignore-column");
+    assertThat(stored).isEmpty();
+    ingest(beforeTheColumn, "scan", file, "--ignore-column", "weight").exits(0);
+    FakeNodes.Script afterTheColumn =
+        request ->
+            request.target().startsWith("/v1/schema")
+                ? Reply.ok(SCHEMA.formatted("'confirmed': true,", WEIGHT))
+                : depot(request);
+    ingest(afterTheColumn, "scan", file, "--ignore-column", "weight").exits(0);
     assertThat(stored).as("the facts of one row").hasSize(1);
+    assertThat(ingest(this::depot, "scan", file, "--ignore-column", "at").exits(2))
+        .contains("no default");
+  }
+
+  @Test
+  void spacesAndCompressionChangeNoFact() throws Exception {
+    Path packed = temp.resolve("b.csv.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      out.write("At; Depot\r\n1; d0\r\n".getBytes(UTF_8));
+    }
+    ingest(this::depot, "scan", write("a.csv", "at, depot\n1, d0\n"), packed).exits(0);
+    assertThat(stored).containsExactly("{\"depot\":\"d0\",\"at\":1}");
+  }
+
+  @Test
+  void aBadLastLineKeepsEveryFileFromBeingStored() throws Exception {
+    Path good = write("a.csv", "depot,at\n" + "d0,1\n".repeat(200_000));
+    for (String bad : List.of("d0,noon", "d9,1", "d0,9007199254740993")) {
+      assertThat(
+              ingest(this::depot, "scan", good, write("b.csv", "depot,at\nd0,2\n" + bad)).exits(1))
+          .contains("b.csv:3:", "Nothing was stored");
+    }
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void soDoesATimeThatTheDepotFindsTooFarAhead() throws Exception {
+    Path file = write("a.csv", "depot,at\n" + "d0,1\n".repeat(200_000) + "d0,9000000000000");
+    FakeNodes.Script wall =
+        request ->
+            request.body().contains("9000000000000")
+                ? new Reply(400, "{'far_ahead': [0]}")
+                : depot(request);
+    assertThat(ingest(wall, "scan", file).exits(1)).contains("a.csv:200002:");
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void secondsAreNotTakenForMilliseconds() throws Exception {
+    long seconds = System.currentTimeMillis() / 1000 - 30 * 86_400;
+    Path file = write("archive/scan/a.csv", "depot,at\nd0," + seconds);
+    assertThat(loadHistory(this::depot).exits(1)).contains("a.csv:2:", "--time-unit s");
+    assertThat(ingest(this::depot, "scan", file).exits(1)).contains("looks like seconds");
+    assertThat(stored).isEmpty();
+    ingest(this::depot, "scan", file, "--time-unit", "s").exits(0);
+    assertThat(stored).singleElement().asString().endsWith(seconds + "000}");
+
+    stored.clear();
+    FakeNodes.Script closedIn1970 =
+        request ->
+            request.target().equals("/v1/schema")
+                ? Reply.ok(SCHEMA.formatted("'greatest_close': 5000,", ""))
+                : depot(request);
+    ingest(closedIn1970, "scan", file).exits(0);
+    assertThat(stored).singleElement().asString().endsWith(seconds + "}");
   }
 
   /** It hears of the column {@code weight} only when it asks the catalog. */

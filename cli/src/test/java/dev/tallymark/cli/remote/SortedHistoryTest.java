@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.cli.remote.SortedRun.Dated;
+import dev.tallymark.input.Field;
+import dev.tallymark.input.TimeUnitCheck;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -62,27 +66,24 @@ class SortedHistoryTest {
   void itBeginsAgainWhenAFileHasChanged() throws Exception {
     write("scan/a.csv", "depot,at\nd0,5\n");
     SortedHistory first = open();
-    first.sort(',', _ -> {});
+    first.sort(_ -> {});
     first.markSentBefore(5);
 
     write("scan/b.csv", "depot,at\nd0,4\n");
     SortedHistory second = open();
-    second.sort(',', _ -> {});
+    second.sort(_ -> {});
 
     assertThat(second.progress().sentBefore()).isEqualTo(Long.MIN_VALUE);
     assertThat(clocksOf(second)).containsExactly(4L, 5L);
   }
 
   @Test
-  void andWhenAColumnThatWasLeftOutHasBeenAddedThoughTheDepotHasNotHeardSo() throws Exception {
+  void andWhenAColumnIsNoLongerIgnored() throws Exception {
     write("scan/a.csv", "depot,at,kg\nd0,5,7\n");
-    open().sort(',', _ -> {});
-    JsonNode grown =
-        Json.MAPPER.readTree(
-            COLUMNS.toString().replace("]", ", {\"name\": \"kg\", \"type\": \"number\"}]"));
+    open("kg").sort(_ -> {});
 
-    SortedHistory second = open(grown);
-    second.sort(',', _ -> {});
+    SortedHistory second = open();
+    second.sort(_ -> {});
 
     try (SortedRun rows = second.open()) {
       assertThat(rows.next()).extracting(it -> it.row().fact()).asString().contains("\"kg\":7");
@@ -105,7 +106,6 @@ class SortedHistoryTest {
     try {
       open()
           .sort(
-              ',',
               _ -> {
                 if (news.incrementAndGet() == 2) {
                   throw new IllegalStateException("stopped");
@@ -117,16 +117,18 @@ class SortedHistoryTest {
     }
   }
 
-  private SortedHistory open() {
-    return open(COLUMNS);
-  }
-
-  private SortedHistory open(JsonNode confirmed) {
+  /** The catalog knows of a column {@code kg}, but the depot does not yet. */
+  private SortedHistory open(String... ignored) {
+    var newest = new ArrayList<>(Field.listOf(COLUMNS));
+    newest.add(new Field("kg", Field.Type.NUMBER, true));
+    var options = new StreamFiles.Options(Optional.empty(), List.of(ignored), Optional.empty());
+    var fleet = new StreamFiles.Destination(Set.of("d0", "d1"), TimeUnitCheck.Calendar.REAL);
     return new SortedHistory(
         directory,
         directory.resolve(".sorted"),
         Map.of("scan", COLUMNS, "move", COLUMNS),
-        (_, _) -> confirmed,
+        options,
+        stream -> new StreamFiles(stream, COLUMNS, () -> newest, options, fleet),
         new SortedHistory.Limits(600, 3));
   }
 

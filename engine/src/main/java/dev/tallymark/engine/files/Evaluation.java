@@ -32,6 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A program run on files, by the same engine that runs in a fleet. */
@@ -89,10 +91,16 @@ public final class Evaluation {
   }
 
   private Map<String, List<byte[]>> inputs(Path facts) throws IOException {
-    var inputs = new HashMap<>(FactFiles.statics(facts, plan.schema()));
+    var inputs = new HashMap<>(TableFiles.readAll(facts, plan.schema()));
+    Set<String> used =
+        plan.stages().getFirst().tables().stream()
+            .map(table -> table.relation().name())
+            .collect(Collectors.toSet());
     for (Directive input : program.directives()) {
       Relation relation = program.relation(input.relation());
-      if (input.kind() == Directive.Kind.INPUT && relation.kind() instanceof Relation.Input) {
+      if (input.kind() == Directive.Kind.INPUT
+          && relation.kind() instanceof Relation.Input
+          && used.contains(relation.name())) {
         Path file = facts.resolve(input.filename());
         inputs
             .computeIfAbsent(relation.name(), _ -> new ArrayList<>())

@@ -50,22 +50,13 @@ public final class FactReader implements Closeable {
    */
   public FactReader(Path file, Relation relation, ColumnLayout layout, String delimiter)
       throws IOException {
-    this(open(file, delimiter), relation, layout, delimiter);
-  }
-
-  /** The same for tab-separated text that is in memory. */
-  public FactReader(byte[] text, Relation relation, ColumnLayout layout) {
-    this(new Lines(Path.of(relation.name()), text), relation, layout, "\t");
-  }
-
-  private FactReader(Lines lines, Relation relation, ColumnLayout layout, String delimiter) {
     this.layout = layout;
     order = layout.written();
     this.relation = relation;
     this.delimiter = delimiter.getBytes(UTF_8);
     types = relation.columns().stream().map(Column::type).toArray(Type[]::new);
     clockColumn = relation.indexOf(Column.Role.CLOCK);
-    this.lines = lines;
+    lines = open(file, delimiter);
   }
 
   private static Lines open(Path file, String delimiter) throws IOException {

@@ -1,7 +1,6 @@
 package dev.tallymark.engine.files;
 
 import dev.tallymark.engine.FactFiles;
-import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,19 +32,17 @@ final class Lines implements Closeable {
   private long number;
   private boolean keepsMark;
 
-  /** {@code name} stands for a file in messages. */
-  Lines(Path name, byte[] text) {
-    file = name;
-    in = new ByteArrayInputStream(text);
-  }
-
   Lines(Path file) throws IOException {
     this.file = file;
+    in = open(file);
+  }
+
+  static InputStream open(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new FactFiles.Malformed(file + ": is a directory");
     }
     try {
-      in = Files.newInputStream(file);
+      return Files.newInputStream(file);
     } catch (NoSuchFileException e) {
       throw new FactFiles.Malformed(file + ": no such file");
     } catch (AccessDeniedException e) {

@@ -1,7 +1,8 @@
 package dev.tallymark.engine.files;
 
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.IsoTime;
+import dev.tallymark.input.IsoTime;
+import dev.tallymark.input.Numerals;
 import dev.tallymark.language.core.Type;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -13,8 +14,6 @@ import java.util.regex.Pattern;
 /** How numbers and times are written in files. */
 public final class Notation {
   private static final Pattern INTEGER = Pattern.compile("[-+]?[0-9]++");
-  private static final Pattern REAL =
-      Pattern.compile("[-+]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:e[-+]?[0-9]++)?");
   private static final MathContext ENOUGH_DIGITS = new MathContext(17, RoundingMode.HALF_EVEN);
 
   private Notation() {}
@@ -27,8 +26,8 @@ public final class Notation {
           switch (type) {
             case NUMBER -> Long.parseLong(text);
             case TIME -> INTEGER.matcher(text).matches() ? Long.parseLong(text) : instant(text);
-            case UNSIGNED -> unsigned(text);
-            case FLOAT -> Values.bits(real(text.toLowerCase(Locale.ROOT)));
+            case UNSIGNED -> Numerals.unsigned(text);
+            case FLOAT -> Values.bits(Numerals.real(text));
             case SYMBOL -> throw new IllegalArgumentException("a symbol is its own notation");
           });
     } catch (NumberFormatException e) {
@@ -62,24 +61,5 @@ public final class Notation {
 
   private static long instant(String text) {
     return IsoTime.parse(text).orElseThrow(NumberFormatException::new);
-  }
-
-  private static long unsigned(String text) {
-    int radix = text.startsWith("0x") ? 16 : text.startsWith("0b") ? 2 : 10;
-    return Long.parseUnsignedLong(radix == 10 ? text : text.substring(2), radix);
-  }
-
-  private static double real(String text) {
-    return switch (text) {
-      case "nan", "-nan" -> Double.NaN;
-      case "inf", "infinity" -> Double.POSITIVE_INFINITY;
-      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-      default -> {
-        if (!REAL.matcher(text).matches()) {
-          throw new NumberFormatException(text);
-        }
-        yield Double.parseDouble(text);
-      }
-    };
   }
 }

@@ -1,8 +1,8 @@
 package dev.tallymark.language.declare;
 
+import dev.tallymark.input.IsoTime;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.core.IsoTime;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;

@@ -1,9 +1,9 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.input.IsoTime;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.FunctionType;
-import dev.tallymark.language.core.IsoTime;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;

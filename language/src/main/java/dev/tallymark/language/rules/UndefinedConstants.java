@@ -1,8 +1,8 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.input.IsoTime;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Functor;
-import dev.tallymark.language.core.IsoTime;
 import dev.tallymark.language.core.NumberText;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;

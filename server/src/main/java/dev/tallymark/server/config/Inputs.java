@@ -1,6 +1,7 @@
 package dev.tallymark.server.config;
 
 import dev.tallymark.engine.FactFiles;
+import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Result;
@@ -85,7 +86,7 @@ public final class Inputs {
   public static Map<String, List<byte[]>> statics(Schema schema, Path directory)
       throws IOException {
     try {
-      return schema.statics().isEmpty() ? Map.of() : FactFiles.statics(directory, schema);
+      return schema.statics().isEmpty() ? Map.of() : TableFiles.readAll(directory, schema);
     } catch (FactFiles.Malformed e) {
       throw new BadConfig(String.valueOf(e.getMessage()));
     }

@@ -7,6 +7,7 @@ import dev.tallymark.depot.SourceState;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.time.Duration;
@@ -63,7 +64,13 @@ record ClockCalls(
         supervisor.running().isEmpty()
             ? genesis.closeAllowanceMillis()
             : new Session<>(exchange, supervisor).ask(it -> knownAllowance(genesis, it.role()));
+    long closed =
+        supervisor.running().isEmpty()
+            ? Time.NEVER
+            : new Session<>(exchange, supervisor)
+                .ask(it -> it.role() instanceof DepotNode node ? node.greatestClose() : Time.NEVER);
     return SchemaJson.of(genesis, allowance)
+        .put("greatest_close", StartJson.orNull(closed))
         .put("depot", depot)
         .put("fleet_clock", fleetIsOnWallClock() ? "wall" : "manual");
   }

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.input.IsoTime;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
@@ -135,7 +136,7 @@ final class FactParser {
 
   private static OptionalLong number(JsonParser json, JsonToken token, Type type) {
     if (type == Type.TIME && token == JsonToken.VALUE_STRING) {
-      return Times.iso(json.getString());
+      return IsoTime.parse(json.getString());
     }
     if (type == Type.FLOAT && token.isNumeric() && Double.isFinite(json.getDoubleValue())) {
       return OptionalLong.of(Values.bits(json.getDoubleValue()));

@@ -1,6 +1,6 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.engine.FactFiles;
+import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
@@ -88,7 +88,7 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   private StaticTable.Rows rows(byte[] text, Relation relation) {
     try {
-      return FactFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES)
+      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES)
           .map(tuples -> StaticTable.Rows.of(relation.name(), tuples))
           .orElseThrow(
               () ->

@@ -1,0 +1,138 @@
+package dev.tallymark.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.input.BadInput;
+import dev.tallymark.input.Field;
+import dev.tallymark.input.Fields;
+import dev.tallymark.input.Row;
+import dev.tallymark.input.RowReader;
+import dev.tallymark.input.TextInput;
+import dev.tallymark.input.TimeUnitCheck;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the files of one stream for {@code ingest}, and refuses what a depot would refuse. */
+final class StreamFiles {
+  private static final long MAX_CLOCK = 1L << 53;
+
+  /**
+   * How files are read.
+   *
+   * @param ignored each is a column's name, or a stream's and a column's with a point between
+   * @param timeUnit if empty, it is milliseconds, and what looks like another unit is refused
+   */
+  record Options(
+      Optional<Character> delimiter, List<String> ignored, Optional<TimeUnit> timeUnit) {}
+
+  /** The depots that rows may name, and the times that those go by. */
+  record Destination(Set<String> depots, TimeUnitCheck.Calendar calendar) {}
+
+  @FunctionalInterface
+  interface Sink {
+    void take(Row row) throws InterruptedException;
+  }
+
+  private final Options options;
+  private final Destination destination;
+  private final Fields fields;
+  private final int owner;
+  private final int clock;
+  private final TimeUnitCheck units;
+
+  /** {@code columns} are as {@code GET /v1/schema} lists them. */
+  StreamFiles(
+      String stream,
+      JsonNode columns,
+      Fields.Newest newest,
+      Options options,
+      Destination destination) {
+    this.options = options;
+    this.destination = destination;
+    List<Field> known = Field.listOf(columns);
+    List<String> ignored =
+        options.ignored.stream()
+            .map(name -> name.startsWith(stream + ".") ? name.substring(stream.length() + 1) : name)
+            .toList();
+    for (Field field : known) {
+      if (!field.hasDefault() && ignored.stream().anyMatch(field.name()::equalsIgnoreCase)) {
+        throw Failure.usage(
+            "`%s` of `%s` has no default, so --ignore-column cannot leave it out."
+                .formatted(field.name(), stream));
+      }
+    }
+    fields = new Fields(known, ignored, newest);
+    List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
+    owner = roles.indexOf("owner");
+    clock = roles.indexOf("clock");
+    units = new TimeUnitCheck(fields, clock, LocalDate.now(ZoneOffset.UTC));
+  }
+
+  /** Unlike a pipe. */
+  static boolean canBeReadTwice(String file) {
+    return !file.equals("-") && Files.isRegularFile(Path.of(file));
+  }
+
+  /**
+   * Gives each row to the sink, or throws a {@link Failure}. A file's unit of time is judged at its
+   * end. A pipe may have no end, so each of its rows is judged with those before it.
+   */
+  void read(String file, Sink sink) throws InterruptedException {
+    boolean isPipe = !canBeReadTwice(file);
+    TimeUnit unit = options.timeUnit.orElse(TimeUnit.MILLISECONDS);
+    try (InputStream bytes = file.equals("-") ? System.in : TextInput.open(Path.of(file))) {
+      RowReader rows = RowReader.ofFacts(bytes, fields, options.delimiter, unit);
+      for (Row row = rows.next(); row != null; row = rows.next()) {
+        check(row);
+        if (isPipe) {
+          units.require(destination.calendar);
+        }
+        sink.take(row);
+      }
+      units.require(destination.calendar);
+      units.forgetDoubts();
+    } catch (BadInput e) {
+      throw new Failure(Exit.NO, e.describe(nameOf(file)) + ".");
+    } catch (IOException e) {
+      throw Failure.ofFile(file, e);
+    }
+  }
+
+  FactRow fact(String file, Row row) {
+    return new FactRow(nameOf(file), row.line(), depotOf(row), fields.json(row));
+  }
+
+  long clockOf(Row row) {
+    return (Long) requireNonNull(row.value(clock));
+  }
+
+  private String depotOf(Row row) {
+    return (String) requireNonNull(row.value(owner));
+  }
+
+  private void check(Row row) throws BadInput {
+    if (!destination.depots.contains(depotOf(row))) {
+      throw new BadInput(row.line(), "names a depot that is not in cluster.json, or not at --url");
+    }
+    if (options.timeUnit.isEmpty()) {
+      units.see(row);
+    }
+    if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
+      units.require(destination.calendar); // nanoseconds are the likely cause
+      throw new BadInput(row.line(), "has its clock more than 2^53 ms from 1970");
+    }
+  }
+
+  private static String nameOf(String file) {
+    return file.equals("-") ? "stdin" : file;
+  }
+}
