@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -42,8 +44,11 @@ record Image(Path directory) {
   private static final int REHEARSAL_SECONDS = 90;
   private static final Pattern UNUSED =
       Pattern.compile(
-          "(duckdb|picocli|org.eclipse.lsp4j|gson|commons-(csv|io|codec)|"
+          "(duckdb|picocli|org.eclipse.lsp4j|gson|"
               + "bc(pkix|prov|util)|tallymark-(workbench|bench|client|oracle|simulator|fakes)).*");
+
+  /** They read tables. They come last on the class path, so that the class cache still fits it. */
+  private static final Pattern TALLY_ONLY = Pattern.compile("commons-(csv|io|codec).*");
 
   static Image install(FleetDir dir) throws IOException, InterruptedException {
     Path build = buildDirectory();
@@ -85,8 +90,8 @@ record Image(Path directory) {
   }
 
   /** The options that make a JVM run from this image. */
-  List<String> options() throws IOException {
-    var options = new ArrayList<>(locations());
+  List<String> options(boolean isTally) throws IOException {
+    var options = new ArrayList<>(locations(isTally));
     options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
     if (Files.exists(directory.resolve(AOT_CACHE))) {
       options.add("-XX:AOTCache=" + directory.resolve(AOT_CACHE));
@@ -98,9 +103,12 @@ record Image(Path directory) {
     return options;
   }
 
-  private List<String> locations() throws IOException {
+  private List<String> locations(boolean isTally) throws IOException {
+    Predicate<Path> tallyOnly = jar -> TALLY_ONLY.matcher(name(jar)).matches();
     String classPath =
         Folders.list(directory).stream()
+            .filter(jar -> isTally || !tallyOnly.test(jar))
+            .sorted(Comparator.comparing(tallyOnly::test))
             .map(Path::toString)
             .filter(file -> file.endsWith(".jar"))
             .collect(Collectors.joining(":"));
@@ -175,7 +183,7 @@ record Image(Path directory) {
     Path cache = stage.resolve(AOT_CACHE);
     var command = new ArrayList<>(List.of(Jvm.java(), "-XX:AOTCacheOutput=" + cache));
     command.addAll(Jvm.depot(Jvm.DEPOT_HEAP));
-    command.addAll(locations());
+    command.addAll(locations(false));
     command.addAll(List.of(Rehearsal.class.getName(), stage.toString()));
     Process process =
         new ProcessBuilder(command)

@@ -64,7 +64,7 @@ record StartLines(FleetDir dir, Share share) {
   private void write(String role, List<String> options, Image image) throws IOException {
     var all = new ArrayList<>(options);
     all.add("-XX:ErrorFile=" + dir.log("crash-%p"));
-    all.addAll(image.options());
+    all.addAll(image.options(role.equals("tally")));
     String text =
         all.stream()
             .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n")
