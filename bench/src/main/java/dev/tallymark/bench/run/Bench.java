@@ -42,7 +42,7 @@ public final class Bench {
 
   private final Settings settings;
   private final Cluster cluster;
-  private final PeakLog peaks;
+  private final EarlierRuns earlierRuns;
   private final Sample sample;
   private final List<Program> named = new ArrayList<>();
   private final List<Http> threads = new CopyOnWriteArrayList<>();
@@ -64,8 +64,8 @@ public final class Bench {
   public Bench(Settings settings, Path clusterFile, Path home, Path records) throws IOException {
     this.settings = settings;
     cluster = Cluster.read(clusterFile);
-    peaks = new PeakLog(clusterFile);
-    sample = new Sample(settings, peaks.read());
+    earlierRuns = new EarlierRuns(clusterFile);
+    sample = new Sample(settings, earlierRuns.read());
     for (String name : settings.programs()) {
       named.add(Workload.program(name, home));
     }
@@ -113,7 +113,7 @@ public final class Bench {
             playing.isDone()
                 || analysts.everyone().stream()
                     .allMatch(one -> one.live().isPresent() || one.stopped().isPresent()));
-    List<PeakLog.Layer> peak = addPeak();
+    List<EarlierRuns.Layer> peak = addPeak();
     timetable.warmUp();
     System.err.println("measuring from " + Instant.ofEpochMilli(timetable.measuredFrom() / 1000));
 
@@ -140,7 +140,11 @@ public final class Bench {
     over = true;
     playing.get();
     long end = timetable.eventTime(Math.min(Timetable.now(), timetable.lastUpload()));
-    peaks.add(peak.stream().map(layer -> layer.endingAt(end)).toList());
+    earlierRuns.add(
+        new EarlierRuns.Played(
+            peak.stream().map(layer -> layer.endingAt(end)).toList(),
+            end,
+            through + settings.profile().disorder() + 1));
     await("last acks", Timetable.now() + DRAIN, () -> run.totals().open().sum() == 0);
     List<CloseSteps.Row> steps = settings.wallClock() ? CloseSteps.read(control, run) : List.of();
     Census census = Census.take(control, cluster, through - settings.history().from());
@@ -205,11 +209,11 @@ public final class Bench {
         fleet);
   }
 
-  private List<PeakLog.Layer> addPeak() {
-    var layers = new ArrayList<PeakLog.Layer>();
+  private List<EarlierRuns.Layer> addPeak() {
+    var layers = new ArrayList<EarlierRuns.Layer>();
     for (int number = 1; number < settings.peak(); number++) {
       long from = timetable.eventTime(Timetable.now() + 3 * Timetable.SECOND);
-      layers.add(new PeakLog.Layer(number, from, Long.MAX_VALUE));
+      layers.add(new EarlierRuns.Layer(number, from, Long.MAX_VALUE));
       Traffic more = layers.getLast().traffic(settings.profile());
       more.peek();
       scanners.addLayer(more);

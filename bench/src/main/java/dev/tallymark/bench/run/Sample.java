@@ -36,14 +36,14 @@ final class Sample {
   private final long oneIn;
   private final Set<String> routes;
   private final Set<String> depots;
-  private final List<PeakLog.Layer> earlierPeaks;
+  private final List<EarlierRuns.Played> earlierRuns;
 
   Sample(Settings settings) {
     this(settings, List.of());
   }
 
-  Sample(Settings settings, List<PeakLog.Layer> earlierPeaks) {
-    this.earlierPeaks = earlierPeaks;
+  Sample(Settings settings, List<EarlierRuns.Played> earlierRuns) {
+    this.earlierRuns = earlierRuns;
     profile = settings.profile();
     traffic = new Traffic(profile);
     long facts =
@@ -111,8 +111,10 @@ final class Sample {
           ledger,
           until);
     }
-    earlierPeaks.forEach(
-        layer -> write(layer.traffic(profile), this::holds, ledger, layer.until()));
+    for (EarlierRuns.Played run : earlierRuns) {
+      run.peak()
+          .forEach(layer -> write(layer.traffic(profile), this::holds, ledger, layer.until()));
+    }
   }
 
   String text() {
@@ -122,13 +124,14 @@ final class Sample {
             .formatted(oneIn, routes.size(), depots.size());
   }
 
-  private static void write(Traffic played, Predicate<Fact> wanted, Ledger ledger, long until) {
+  private void write(Traffic played, Predicate<Fact> wanted, Ledger ledger, long until) {
     var line = new StringBuilder();
     played.until(
         until,
         upload -> {
+          boolean wasSent = earlierRuns.stream().noneMatch(run -> run.skipped(upload.time()));
           for (Fact fact : upload.facts()) {
-            if (!upload.late() && wanted.test(fact)) {
+            if (wasSent && !upload.late() && wanted.test(fact)) {
               line.setLength(0);
               fact.appendLine(line.append("0\t"));
               ledger.add(fact.stream(), line);
