@@ -56,6 +56,13 @@ class SchemaComparisonTest {
   }
 
   @Test
+  void noAdditionHidesTheTicks() {
+    String withTick = FIRST + ".static tick(period: number, at: time)\n";
+    assertThat(after(schema(FIRST), withTick).value()).isEmpty();
+    assertThat(after(schema(withTick), withTick + ".static more(a: symbol)").value()).isPresent();
+  }
+
+  @Test
   void anAtomFollowsTheWrittenOrderAndMayLeaveOutTheLastDefaults() {
     Schema grown =
         after(schema(FIRST), FIRST.replace("x: number", "w: symbol = \"\", x: number"))

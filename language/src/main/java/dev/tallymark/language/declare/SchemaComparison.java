@@ -50,6 +50,14 @@ public final class SchemaComparison {
           Diagnostic.error(
               "too-large", "a schema can grow to " + MAX_STREAMS + " streams", start, ""));
     }
+    if (current.find("tick").isEmpty()
+        && wanted.find("tick").orElse(null) instanceof Relation tick) {
+      findings.add(
+          Diagnostic.error(
+                  "schema-change", "the name `tick` is taken", tick.span(), "choose another")
+              .note(
+                  "programs that use ticks would read this relation instead, once deployed again"));
+    }
     var relations = new ArrayList<SchemaAddition.Columns>();
     for (Relation relation : wanted.relations().toList()) {
       Optional<Relation> old = current.find(relation.name());
