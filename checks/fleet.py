@@ -139,6 +139,10 @@ class Fleet:
 
     def start(self, *names, hidden=False):
         """Clients do not call a `hidden` node until it is taken out of `down`."""
+        voters = self.tallies[:3]
+        starting = [name for name in names if name in voters]
+        if starting and not any(Path(self.known[name]["data"], "store").exists() for name in voters):
+            tallymark("accept-loss", "--dir", self.dir, starting[0])
         for name in names:
             self.children.append((name, subprocess.Popen(
                 self.nodes[name]["start"], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)))

@@ -40,6 +40,9 @@ public final class Catalogs {
         voters(genesis.fleet()).contains(host.name())
             ? new Voter(host, copy, survey, herald, follower)
             : null;
+    if (voter != null) {
+      follower.reportTroubleOfVoter(voter::trouble);
+    }
     host.network()
         .listen(
             Topic.CATALOG,

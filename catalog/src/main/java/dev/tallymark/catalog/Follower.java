@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The catalog as every node has it: a copy that takes news, and requests to the voters. */
 final class Follower implements Catalog {
@@ -45,6 +46,7 @@ final class Follower implements Catalog {
   private int likelyLeader;
   private int polled;
   private boolean syncDue;
+  private Supplier<Optional<String>> voterTrouble = Optional::empty;
 
   Follower(Host host, Copy copy, Offers offers) {
     this.offers = offers;
@@ -126,7 +128,11 @@ final class Follower implements Catalog {
 
   @Override
   public Optional<String> trouble() {
-    return copy.trouble();
+    return voterTrouble.get().or(copy::trouble);
+  }
+
+  void reportTroubleOfVoter(Supplier<Optional<String>> trouble) {
+    voterTrouble = trouble;
   }
 
   @Override

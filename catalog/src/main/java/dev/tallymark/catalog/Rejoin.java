@@ -1,20 +1,31 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a voter does at every start, because it cannot tell whether its disk is old: it joins its
  * image with that of every other voter. Each vote and acknowledgement that it may have forgotten
  * went to one of them, who holds the term and the entries that it was about. So the result keeps
  * all its promises, and is no shorter than the leader believes.
+ *
+ * <p>If no voter has a log, they begin one only with a {@link Permit}.
  */
 final class Rejoin {
+  private static final Logger LOG = LoggerFactory.getLogger(Rejoin.class);
+
+  private static final long PERMIT_POLL_MILLIS = 500;
 
   private static final long TERMS_A_LEAP = 1 << 20;
   private static final long FIRST_RETRY_MILLIS = 100;
@@ -30,7 +41,13 @@ final class Rejoin {
 
   private final SortedSet<String> unheard = new TreeSet<>();
 
+  /** What each other voter last said that it has. */
+  private final Map<String, Permit> permits = new TreeMap<>();
+
   private boolean anotherHasStarted;
+  private boolean anotherRuns;
+  private boolean awaitsPermit;
+  private Optional<String> trouble = Optional.empty();
   private boolean running;
 
   Rejoin(
@@ -63,6 +80,7 @@ final class Rejoin {
     boolean first = in.flag();
     store.load().write(out);
     copy.whole().write(out);
+    host.disk().permit().write(out);
     byte[] frame = wire.frame(from, Wire.Kind.TELL, out.toBytes());
     // Addressed now: a later start of the asker must not take this for its own answer.
     turns.take(() -> turns.whenDurable(() -> wire.send(from, frame)));
@@ -72,12 +90,15 @@ final class Rejoin {
   }
 
   void told(String from, In in) {
-    if (!unheard.contains(from)) {
+    if (!unheard.contains(from) && !awaitsPermit) {
       return;
     }
-    anotherHasStarted |= !in.flag();
+    boolean runs = in.flag();
+    anotherRuns |= runs;
+    anotherHasStarted |= !runs;
     Image joined = store.load().join(Image.read(in));
     copy.learn(Delta.read(in));
+    permits.put(from, Permit.read(in));
     turns.take(() -> store.replace(joined));
     unheard.remove(from);
     if (unheard.isEmpty()) {
@@ -85,10 +106,25 @@ final class Rejoin {
     }
   }
 
+  /** Present while only the operator can let it go on. */
+  Optional<String> trouble() {
+    return trouble;
+  }
+
   private void allHeard() {
     Image image = store.load();
+    if (!mayGoOnFrom(image)) {
+      awaitPermit();
+      return;
+    }
+    awaitsPermit = false;
+    trouble = Optional.empty();
     Runnable finish =
         () -> {
+          if (!mayGoOnFrom(image)) {
+            awaitPermit(); // the survey has found a copy, so this fleet is not new
+            return;
+          }
           running = true;
           done.accept(image.last().index() == 0 ? startedAnew(image) : image);
         };
@@ -99,6 +135,49 @@ final class Rejoin {
       survey.run(image.last().index() == 0 || alone, logged, finish);
     } else {
       finish.run();
+    }
+  }
+
+  private boolean mayGoOnFrom(Image image) {
+    if (image.last().index() > 0 || anotherRuns) {
+      return true;
+    }
+    Permit own = host.disk().permit();
+    boolean foundsAgain = own == Permit.FOUNDING && copy.version() > 0;
+    return Permit.allowsBeginning(foundsAgain ? Permit.NONE : own, permits.values());
+  }
+
+  private void awaitPermit() {
+    if (!awaitsPermit) {
+      awaitsPermit = true;
+      pollForPermit();
+    }
+  }
+
+  /** The permit may be given to any voter, and any of them may get its disk back. */
+  private void pollForPermit() {
+    permits.keySet().forEach(voter -> ask(voter, false));
+    host.clock()
+        .after(
+            PERMIT_POLL_MILLIS,
+            () -> {
+              if (awaitsPermit) {
+                allHeard();
+              }
+              if (awaitsPermit) {
+                sayThatItWaits();
+                pollForPermit();
+              }
+            });
+  }
+
+  private void sayThatItWaits() {
+    if (trouble.isEmpty()) {
+      trouble =
+          Optional.of(
+              "every voter of the catalog has lost its disk; bring one back, restore the catalog's backup, or run `tallymark %s %s` on this machine"
+                  .formatted(Permit.COMMAND, host.name()));
+      LOG.warn("{} will not vote: {}", host.name(), trouble.get());
     }
   }
 

@@ -61,6 +61,7 @@ final class Voter implements Transport {
   private final Set<Long> underWay = new HashSet<>();
 
   private @Nullable RaftNode raft;
+  private boolean hasUsedPermit;
 
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
@@ -91,6 +92,10 @@ final class Voter implements Transport {
                 .replaceAll("^Default|OrBuilder$", "")
             : kind.name();
     return name + "[" + body.length + " bytes]";
+  }
+
+  Optional<String> trouble() {
+    return rejoin.trouble();
   }
 
   /** A request that cannot be served is dropped. Its origin tries the next voter. */
@@ -145,6 +150,10 @@ final class Voter implements Transport {
   }
 
   private void learn(Fleet fleet) {
+    if (!hasUsedPermit) {
+      hasUsedPermit = true;
+      host.disk().usePermit();
+    }
     committed = fleet;
     copy.learn(fleet);
   }

@@ -7,6 +7,7 @@ import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.In;
@@ -65,6 +66,7 @@ class RejoinTest {
         var out = new Out().flag(true);
         new Image(term, Image.Entry.NONE, List.of()).write(out);
         Delta.whole(genesis.fleet(), genesis.fleet()).write(out);
+        Permit.NONE.write(out);
         wire.send(from, Wire.Kind.TELL, out.toBytes());
       } else if (kind == Wire.Kind.RAFT
           && new RaftForms(List.of()).read(from, in) instanceof VoteResponse vote) {

@@ -38,6 +38,7 @@ final class Help {
               "rebalance",
               "backup",
               "restore",
+              "accept-loss",
               "salvage",
               "configure",
               "certify",

@@ -2,6 +2,7 @@ package dev.tallymark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.cli.fleet.AcceptLossCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.AddSpareCommand;
 import dev.tallymark.cli.fleet.AddTallyCommand;
@@ -98,6 +99,7 @@ import picocli.CommandLine.Model.CommandSpec;
       RebalanceCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      AcceptLossCommand.class,
       SalvageCommand.class,
       NodeCommand.class,
       ConnectCommand.class,

@@ -4,8 +4,10 @@ import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Fleet;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NewSiteTest {
   private final Rig rig = new Rig(1, 1, 1, false);
   private final Fleet founding = rig.catalog.fleet();
+
+  @BeforeEach
+  void found() {
+    rig.site.forEach(node -> node.disk().grant(Permit.FOUNDING));
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -38,32 +45,46 @@ class NewSiteTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void norIfTheWitnessOfAMemberOutlastsItsStore(boolean ofOwner) {
-    (ofOwner ? rig.a : rig.b).disk().addWitness();
-    rig.serving().append(rig.a, scan("P1", 5));
-    rig.spare().crash();
-    List.of(rig.a, rig.b).forEach(member -> member.wipe());
-    rig.catalog.loseChangesSince(founding);
-    List.of(rig.a, rig.b).forEach(member -> member.start());
+  void norIfOnlyOneMachineIsNew(boolean isOwner) {
+    loseEveryTraceOfTheLog();
+    (isOwner ? rig.a : rig.b).disk().grant(Permit.FOUNDING);
     rig.world.run(20_000);
 
     assertThat(rig.listed(Rig.DEPOT).log()).isEmpty();
-    assertThat(rig.a.node().health().toString()).contains("every copy is lost");
   }
 
-  /** The whole machines are lost. Nothing that runs can tell this from the next case. */
   @Test
-  @KnownBug("a second log")
   void norIfThatSpareIsDown() {
-    rig.serving().append(rig.a, scan("P1", 5));
-    rig.world.run(5_000);
+    loseEveryTraceOfTheLog();
+
+    assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
+    for (var member : List.of(rig.a, rig.b)) {
+      assertThat(member.node().health().toString()).contains("accept-loss " + member.name());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void untilTheOperatorAcceptsTheLossAtEitherMember(boolean atOwner) {
+    loseEveryTraceOfTheLog();
+    (atOwner ? rig.a : rig.b).disk().grant(Permit.LOSS_ACCEPTED);
+    assertThat(rig.serving().listed(Rig.DEPOT).log()).isPresent();
+
+    loseTheMembersAndTheCatalog();
+    assertThat(rig.listed(Rig.DEPOT).log()).as("a log after the next loss").isEmpty();
+  }
+
+  private void loseEveryTraceOfTheLog() {
+    assertThat(rig.serving().append(rig.a, scan("P1", 5))).isEqualTo(acked(1));
     rig.spare().crash();
+    loseTheMembersAndTheCatalog();
+  }
+
+  private void loseTheMembersAndTheCatalog() {
     List.of(rig.a, rig.b).forEach(member -> member.wipe());
     rig.catalog.loseChangesSince(founding);
     List.of(rig.a, rig.b).forEach(member -> member.start());
     rig.world.run(20_000);
-
-    assertThat(rig.listed(Rig.DEPOT).log()).as("a second log").isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Space;
 import java.util.ArrayDeque;
@@ -52,10 +53,10 @@ public final class FakeDisk {
   private final List<DamagedStore> damagedStores = new ArrayList<>();
   private int supersededStores;
 
-  /** A real host is sure of this until its machine restarts, or the store is exchanged. */
-  private boolean hasWitness;
+  /** Null stands for an operator who accepts each loss at once. */
+  private @Nullable Permit permit;
 
-  private boolean hasHeldALog;
+  /** A real host is sure of this until its machine restarts, or the store is exchanged. */
   private boolean knownToBeCurrent = true;
 
   FakeDisk(World world, RandomGenerator random) {
@@ -263,9 +264,9 @@ public final class FakeDisk {
     corruptKeys = null;
   }
 
-  /** Gives it a witness on another disk, which outlasts the loss of this one. */
-  public void addWitness() {
-    hasWitness = true;
+  /** The permit outlasts the loss of this disk, and can be used once. */
+  public void grant(Permit granted) {
+    permit = granted;
   }
 
   Disk open(Clock clock) {
@@ -288,13 +289,15 @@ public final class FakeDisk {
       }
 
       @Override
-      public boolean hasHeldALog() {
-        return hasHeldALog;
+      public Permit permit() {
+        return permit == null ? Permit.LOSS_ACCEPTED : permit;
       }
 
       @Override
-      public void recordLog() {
-        hasHeldALog = hasWitness;
+      public void usePermit() {
+        if (permit != null) {
+          permit = Permit.NONE;
+        }
       }
 
       @Override

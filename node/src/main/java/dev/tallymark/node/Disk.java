@@ -75,15 +75,13 @@ public interface Disk {
   /** A quorum has confirmed the copy of the catalog that this store holds. */
   default void markCurrent() {}
 
-  /**
-   * Whether something outside the store shows that {@link #recordLog} was called on this machine.
-   */
-  default boolean hasHeldALog() {
-    return false;
+  /** It is kept outside the store, and may be given while the node runs. */
+  default Permit permit() {
+    return Permit.NONE;
   }
 
-  /** The node has a whole copy of its depot's registered log. */
-  default void recordLog() {}
+  /** The log that the permit was for exists, so a later loss of the disks needs another. */
+  default void usePermit() {}
 
   /** Room on the same disk for state that outgrows memory. */
   default Scratch scratch() {

@@ -1,7 +1,5 @@
 package dev.tallymark.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
@@ -15,6 +13,7 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
@@ -38,7 +37,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +78,7 @@ final class NodeServer {
     genesis = Inputs.genesis(dir, config, self);
     listedAsManual = Inputs.isListedAsManual(dir, self);
     this.data = data;
-    witness = new StoreWitness(name, dir.run(name + ".witness"), fleetName());
+    witness = new StoreWitness(dir.run(name + ".witness"));
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
@@ -145,7 +143,12 @@ final class NodeServer {
         self.name(),
         loop,
         transport::send,
-        new RocksPlace(data, settings, upgrade::objection, Optional.of(witness)),
+        new RocksPlace(
+            data,
+            settings,
+            upgrade::objection,
+            Optional.of(witness),
+            Optional.of(PermitFile.of(dir, config, self.name()))),
         host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }
@@ -173,11 +176,6 @@ final class NodeServer {
     loop.execute(
         () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
-  }
-
-  /** Differs from that of any fleet that was founded in this directory before. */
-  private String fleetName() {
-    return UUID.nameUUIDFromBytes(config.secret().getBytes(UTF_8)).toString();
   }
 
   private List<String> otherTallies() {

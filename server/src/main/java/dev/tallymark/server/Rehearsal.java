@@ -8,6 +8,7 @@ import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.log.JsonLog;
@@ -90,6 +91,7 @@ public final class Rehearsal {
     new Presence(dir, "rehearsal").claim();
     Files.createDirectories(requireNonNull(dir.log("t0").getParent()));
     FleetConfig config = dir.config();
+    PermitFile.grantAtFounding(dir, config, config.nodes());
     for (Endpoint node : config.nodes()) {
       new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name())).start();
     }

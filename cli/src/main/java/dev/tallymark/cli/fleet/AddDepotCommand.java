@@ -10,6 +10,7 @@ import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
@@ -107,6 +108,7 @@ public final class AddDepotCommand extends FleetCommand {
                         Optional.of(depot),
                         nextPort))
             .toList();
+    PermitFile.grantAtFounding(dir, config, nodes);
     FleetDir.writeJson(dir.tokensFile(), FleetDir.read(dir.tokensFile(), Tokens.class).with(depot));
     FleetDir.writeJson(dir.fleetFile(), config.with(nodes));
   }

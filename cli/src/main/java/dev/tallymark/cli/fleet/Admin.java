@@ -124,6 +124,12 @@ record Admin(FleetDir dir) {
 
   /** What the node says of its health, with any status, or nothing if it cannot be reached. */
   Optional<JsonNode> health(Endpoint node) throws IOException, InterruptedException {
+    return health(dir, node);
+  }
+
+  /** The same on any host, since it takes no token. */
+  static Optional<JsonNode> health(FleetDir dir, Endpoint node)
+      throws IOException, InterruptedException {
     var keys = new Keys(dir);
     HttpClient http = Trust.of(keys.authority()).http();
     var request =

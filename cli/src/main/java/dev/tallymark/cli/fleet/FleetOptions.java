@@ -16,6 +16,7 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.FoundingDigests;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
@@ -183,6 +184,7 @@ final class FleetOptions {
       }
     }
     blinding.distribute(config.nodes());
+    PermitFile.grantAtFounding(dir, config, config.nodes());
     FleetDir.writeJson(dir.tokensFile(), tokens);
     FleetDir.writeJson(dir.fleetFile(), config);
   }

@@ -2,8 +2,11 @@ package dev.tallymark.cli.fleet;
 
 import dev.tallymark.server.NodeMain;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.PermitFile;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -18,9 +21,11 @@ public final class NodeCommand extends FleetCommand {
 
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
-    if (StartLines.role(dir.config().process(name)).equals("proxy")) {
+    FleetConfig config = dir.config();
+    if (StartLines.role(config.process(name)).equals("proxy")) {
       throw new BadConfig("The proxy is no node. Run it with `tallymark proxy`.");
     }
+    PermitFile.grantAtFirstStart(dir, config, List.of(config.process(name)));
     System.out.println(name + " logs to " + dir.log(name));
     NodeMain.run(dir, name, Share.remembered(dir).dataOf(dir, name));
   }

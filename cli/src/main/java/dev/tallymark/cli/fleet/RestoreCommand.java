@@ -2,9 +2,11 @@ package dev.tallymark.cli.fleet;
 
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Permit;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.PermitFile;
 import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
@@ -122,6 +124,9 @@ public final class RestoreCommand extends FleetCommand {
                 + " has a store, which may be newer than the backup. Add --replace to move it aside.");
       }
       install(backup, from, data);
+      if (backup.depot().isEmpty() && PermitFile.isHeededBy(config, config.process(name))) {
+        PermitFile.of(dir, config, name).write(Permit.LOSS_ACCEPTED);
+      }
     }
     System.out.printf(
         "Restored %s to %s, as it was at %s. Now start the node.%n",

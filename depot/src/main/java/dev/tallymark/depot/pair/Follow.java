@@ -80,9 +80,7 @@ final class Follow extends Session {
   }
 
   private void adopt(Claim claim) {
-    if (!claim.registered() && self.site().log().isEmpty() && self.hasHadALog()) {
-      return; // an owner of an earlier build does not heed the beats that say so
-    }
+
     self.belongTo(claim.log(), claim.registered());
     catchUp =
         new CatchUp(

@@ -51,6 +51,7 @@ public final class Member {
   private final LostPairChanges lostChanges;
   private final Failover failover;
   private final Mending mending;
+  private final NewLogGuard newLog;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
@@ -69,6 +70,7 @@ public final class Member {
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
     mending = new Mending(self, peers, () -> enter(null));
+    newLog = new NewLogGuard(self, peers);
     lostChanges = new LostPairChanges(self, peers);
     failover = new Failover(self, peers, outOfStep, lostChanges, steps);
   }
@@ -176,6 +178,8 @@ public final class Member {
       return Optional.of("waiting for its partner " + self.partner());
     } else if (!orientation.done()) {
       return Optional.of("waiting for the catalog, or all nodes of the site, to confirm the pair");
+    } else if (newLog.awaitsPermit()) {
+      return Optional.of(newLog.reason());
     } else if (!self.standing().registered() && self.standing().synced() > 0) {
       return Optional.of("waiting for the catalog to register the depot's log");
     } else if (self.awaitsAdmission()) {
@@ -352,7 +356,7 @@ public final class Member {
   }
 
   private void reconcileWith(String peer) {
-    var opening = new Reconcile(self, peer, peers, steps);
+    var opening = new Reconcile(self, peer, peers, newLog, steps);
     enter(opening);
     opening.start();
   }
@@ -398,6 +402,7 @@ public final class Member {
       mending.tick(lost != null);
     }
     takeTailFromCatalog();
+    newLog.tick(passedMillis);
     orientation.tick();
     open();
     failover.tick();
@@ -428,7 +433,8 @@ public final class Member {
               ofAnotherHistory ? 0 : log.length(),
               committed,
               self.standing().ancestry().lastTermId(),
-              hasNoEntries(to) && self.hasHadALog()));
+              hasNoEntries(to) && self.hasHadALog(),
+              newLog.ownPermit()));
     }
   }
 
@@ -512,6 +518,7 @@ public final class Member {
       lost = null;
       ofAnotherHistory = false;
       self.reconciled();
+      newLog.usePermitIfLogExists();
       mending.reconciled();
       failover.reconciled();
     }

@@ -112,7 +112,7 @@ final class Mending {
     sparesClaim = Optional.empty();
     if (hasWholeLog()) {
       self.host.disk().supersedeDamagedStores();
-      self.host.disk().recordLog();
+
       if (hasConsent) {
         hasConsent = false;
         self.host.disk().write(new Batch().delete(CONSENT));

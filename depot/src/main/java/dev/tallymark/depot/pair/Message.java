@@ -3,6 +3,7 @@ package dev.tallymark.depot.pair;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.LogPoint;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,8 @@ sealed interface Message {
       long length,
       Point committed,
       long termId,
-      boolean hadLog)
+      boolean hadLog,
+      Permit permit)
       implements Message {}
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Site;
 import java.util.Collection;
 import java.util.HashSet;
@@ -36,6 +37,8 @@ final class Peers {
 
     /** It last said that its disk shows the depot not to be a new one. */
     boolean hadLog;
+
+    Permit permit = Permit.NONE;
 
     /** It has been a node of the site since this epoch at the latest. */
     final long since;
@@ -121,6 +124,7 @@ final class Peers {
     peer.log = beat.log();
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();
+    peer.permit = beat.permit();
     if (!abandonedTerms.contains(beat.termId())) {
       commits.merge(beat.termId(), beat.committed().position(), Math::max);
     }

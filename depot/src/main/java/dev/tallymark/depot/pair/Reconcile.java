@@ -44,6 +44,7 @@ final class Reconcile extends Session {
 
   private final Message.Invitation invitation;
   private final Peers peers;
+  private final NewLogGuard newLog;
   private final Listener listener;
   private final long began;
   private Phase phase = Phase.GREETING;
@@ -53,9 +54,10 @@ final class Reconcile extends Session {
   private @Nullable RestoreCheck restoreCheck;
   private boolean choosesACopy;
 
-  Reconcile(Self self, String peer, Peers peers, Listener listener) {
+  Reconcile(Self self, String peer, Peers peers, NewLogGuard newLog, Listener listener) {
     super(self, peer, Message.NO_SESSION);
     this.peers = peers;
+    this.newLog = newLog;
     this.listener = listener;
     began = self.host.clock().steadyMillis();
     invitation = self.nextInvitation();
@@ -90,7 +92,9 @@ final class Reconcile extends Session {
     if (phase != Phase.GREETING || !state.invitation().equals(invitation)) {
       return;
     }
-    if (!recruits() && awaitsWordOfEarlierLog(state)) {
+    if (!recruits()
+        && (awaitsWordOfEarlierLog(state)
+            || (!state.claim().registered() && newLog.awaitsPermit()))) {
       return; // the next hello brings the state again
     }
     name = state.session();

@@ -167,12 +167,10 @@ final class Self {
 
   /**
    * Whether its disk shows that this depot is not a new one. A store that was set aside does,
-   * unless it is certain to have had no registered log, and so does the witness of an earlier
-   * store.
+   * unless it is certain to have had no registered log.
    */
   boolean hasHadALog() {
     return standing.registered()
-        || host.disk().hasHeldALog()
         || host.disk().damagedStores().stream().anyMatch(Self::mayHaveHadALog);
   }
 

@@ -4,6 +4,7 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -22,6 +23,7 @@ final class Wire {
         out.flag(m.fenced()).flag(m.serving());
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
+        m.permit().write(out);
       }
       case Message.Hello m -> {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
@@ -90,7 +92,8 @@ final class Wire {
               in.natural(),
               Point.read(in),
               in.fixed(),
-              in.flag());
+              in.flag(),
+              Permit.read(in));
       case 1 ->
           new Message.Hello(
               invitation(in), Pair.read(in), point(in), Point.read(in), pointIfAny(in));

@@ -3,6 +3,7 @@ package dev.tallymark.server.host;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,13 +89,13 @@ final class GroupCommitDisk implements Disk {
   }
 
   @Override
-  public boolean hasHeldALog() {
-    return store.hasHeldALog();
+  public Permit permit() {
+    return store.permit();
   }
 
   @Override
-  public void recordLog() {
-    store.recordLog();
+  public void usePermit() {
+    store.usePermit();
   }
 
   @Override

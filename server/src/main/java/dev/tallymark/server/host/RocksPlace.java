@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.server.config.PermitFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -32,7 +33,8 @@ public record RocksPlace(
     Path data,
     RocksSettings settings,
     Function<Disk, Optional<String>> objection,
-    Optional<StoreWitness> witness)
+    Optional<StoreWitness> witness,
+    Optional<PermitFile> permit)
     implements Store.Place {
   private static final Logger LOG = LoggerFactory.getLogger(RocksPlace.class);
 
@@ -41,7 +43,7 @@ public record RocksPlace(
   }
 
   public RocksPlace(Path data, RocksSettings settings, Function<Disk, Optional<String>> objection) {
-    this(data, settings, objection, Optional.empty());
+    this(data, settings, objection, Optional.empty(), Optional.empty());
   }
 
   @Override
@@ -66,6 +68,7 @@ public record RocksPlace(
       opened.standBeside(damaged);
       opened.requireFormat(store, objection);
       witness.ifPresent(it -> opened.showTo(it, store));
+      permit.ifPresent(opened::heed);
       return opened;
     } catch (Failure | Store.Foreign refusal) {
       opened.close();

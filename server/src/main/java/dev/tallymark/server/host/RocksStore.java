@@ -5,9 +5,11 @@ import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Format;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.server.config.PermitFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,7 +58,7 @@ final class RocksStore implements Store {
   private @Nullable SyncMark syncMark;
 
   private List<SyncMark> witnessMarks = List.of();
-  private boolean hasHeldALog;
+  private Optional<PermitFile> permit = Optional.empty();
   private Optional<StoreWitness> witness = Optional.empty();
   private volatile boolean knownToBeCurrent;
 
@@ -128,7 +130,7 @@ final class RocksStore implements Store {
       witnessMarks = witness.examine(this, directory);
       this.witness = Optional.of(witness);
       knownToBeCurrent = isFullyWitnessed() && witness.vouchesForStore();
-      hasHeldALog = witness.hasSeenALog();
+
     } catch (IOException e) {
       throw failure(e);
     }
@@ -139,17 +141,18 @@ final class RocksStore implements Store {
     return witnessMarks.size() == 2;
   }
 
-  @Override
-  public boolean hasHeldALog() {
-    return hasHeldALog;
+  void heed(PermitFile file) {
+    permit = Optional.of(file);
   }
 
   @Override
-  public void recordLog() {
-    if (!hasHeldALog) {
-      hasHeldALog = true;
-      witness.ifPresent(StoreWitness::recordLog);
-    }
+  public Permit permit() {
+    return permit.map(PermitFile::read).orElse(Permit.NONE);
+  }
+
+  @Override
+  public void usePermit() {
+    permit.ifPresent(PermitFile::use);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,12 +101,12 @@ public interface Store extends AutoCloseable {
 
   default void markCurrent() {}
 
-  /** See {@link dev.tallymark.node.Disk#hasHeldALog}. */
-  default boolean hasHeldALog() {
-    return false;
+  /** See {@link dev.tallymark.node.Disk#permit}. */
+  default Permit permit() {
+    return Permit.NONE;
   }
 
-  default void recordLog() {}
+  default void usePermit() {}
 
   /** It ends with the store. */
   default Scratch scratch() {

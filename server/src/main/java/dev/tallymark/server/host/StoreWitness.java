@@ -1,10 +1,7 @@
 package dev.tallymark.server.host;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.node.Batch;
-import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,14 +24,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>For any node it also vouches that a store has not gone back in time. It does so only until the
  * machine restarts, since a machine can be rolled back whole, with its witness.
- *
- * @param fleet tells this fleet from an earlier one in the same directory
  */
-public record StoreWitness(String node, Path directory, String fleet) {
+public record StoreWitness(Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreWitness.class);
 
   private static final String VOUCHED = "VOUCHED";
-  private static final String HELD_LOG = "HELD_LOG";
+
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private record Testimony(String lineage, long lastWrite, boolean isOriginal) {}
@@ -64,25 +59,6 @@ public record StoreWitness(String node, Path directory, String fleet) {
       MemoryWitness.Testimony said, Optional<StoreOrigin> origin, long lastWrite) {
     return origin.isPresent()
         && (!origin.get().lineage().equals(said.lineage()) || lastWrite < said.lastWrite());
-  }
-
-  /** The node has a whole copy of its depot's log. The record of that outlasts its store. */
-  void recordLog() {
-    try {
-      if (!hasSeenALog()) {
-        FleetDir.write(directory.resolve(HELD_LOG), fleet.getBytes(UTF_8));
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot write to {}: {}", directory, e.toString());
-    }
-  }
-
-  boolean hasSeenALog() {
-    try {
-      return Files.readString(directory.resolve(HELD_LOG)).equals(fleet);
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   /** From now on, for the store that was examined last. */

@@ -24,7 +24,6 @@ class StoreWitnessTest {
   private Path data;
   private Path witness;
   private Path saved;
-  private String fleet = "this fleet";
 
   @BeforeEach
   void joinAPair() {
@@ -105,25 +104,6 @@ class StoreWitnessTest {
 
     assertThat(runAndSayIfRestored()).isTrue();
     assertThat(runAndSayIfRestored()).isFalse();
-  }
-
-  @Test
-  void anEmptyStoreKnowsThatItsNodeHasHeldALogOfThisFleet() throws IOException {
-    try (Store store = open()) {
-      assertThat(store.hasHeldALog()).isFalse();
-      store.recordLog();
-    }
-    delete(data);
-    for (int start = 0; start < 2; start++) {
-      try (Store store = open()) {
-        assertThat(store.hasHeldALog()).isTrue();
-      }
-    }
-
-    fleet = "a later one";
-    try (Store store = open()) {
-      assertThat(store.hasHeldALog()).isFalse();
-    }
   }
 
   @Test
@@ -263,8 +243,10 @@ class StoreWitnessTest {
   }
 
   private Store open() {
-    var watching = Optional.of(new StoreWitness("a", witness, fleet));
-    return new RocksPlace(data, RocksSettings.DEPOT, _ -> Optional.empty(), watching).open();
+    var watching = Optional.of(new StoreWitness(witness));
+    return new RocksPlace(
+            data, RocksSettings.DEPOT, _ -> Optional.empty(), watching, Optional.empty())
+        .open();
   }
 
   /** The pair takes the mark off when it goes on. */

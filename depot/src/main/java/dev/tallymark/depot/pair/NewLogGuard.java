@@ -1,0 +1,65 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.node.Permit;
+import java.util.List;
+
+/**
+ * Keeps a site that has lost every disk from passing for a new one. The catalog knows of its log,
+ * but may have been lost too. So a log is begun only with a {@link Permit}, which is good for one.
+ */
+final class NewLogGuard {
+  /** A node on an empty disk mostly hears of the log from the catalog within this time. */
+  private static final long QUIET_MILLIS = 1_000;
+
+  private final Self self;
+  private final Peers peers;
+  private boolean hasUsedPermit;
+  private long waitedMillis;
+
+  NewLogGuard(Self self, Peers peers) {
+    this.self = self;
+    this.peers = peers;
+  }
+
+  Permit ownPermit() {
+    return knowsOfALog() ? Permit.NONE : self.host.disk().permit();
+  }
+
+  /** Whether it is a member that has found no trace of a log, and may not begin one. */
+  boolean awaitsPermit() {
+    if (knowsOfALog() || !self.isMember()) {
+      return false;
+    }
+    Peers.Peer partner = peers.get(self.partner());
+    return partner.answered
+        && !Permit.allowsBeginning(ownPermit(), List.of(partner.permit))
+        && !peers.anyHadLog()
+        && !self.hasHadALog();
+  }
+
+  String reason() {
+    return "both members' disks are empty, and it has heard of no log of the depot; bring a disk back, restore the backups of the catalog and the site, or run `tallymark %s %s` on this machine to begin an empty log"
+        .formatted(Permit.COMMAND, self.name());
+  }
+
+  /** Must be called before the log takes a fact. */
+  void usePermitIfLogExists() {
+    if (!hasUsedPermit && knowsOfALog()) {
+      hasUsedPermit = true;
+      self.host.disk().usePermit();
+    }
+  }
+
+  void tick(long passedMillis) {
+    usePermitIfLogExists();
+    long before = waitedMillis;
+    waitedMillis = awaitsPermit() ? before + passedMillis : 0;
+    if (before < QUIET_MILLIS && waitedMillis >= QUIET_MILLIS) {
+      self.warn("will not serve: " + reason());
+    }
+  }
+
+  private boolean knowsOfALog() {
+    return self.standing().registered() || self.site().log().isPresent();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tallymark.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Permit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PermitFileTest {
+  @TempDir Path root;
+
+  @Test
+  void aHostPermitsEachNodeOfEachFleetToBeginOnce() throws IOException {
+    FleetConfig fleet = fleetOn("one", "two");
+    assertThat(permitAfterAStart(fleet, "d000-a")).isEqualTo(Permit.FOUNDING);
+    assertThat(permitAfterAStart(fleet, "d000-a")).isEqualTo(Permit.FOUNDING);
+    PermitFile.of(new FleetDir(root), fleet, "d000-a").use();
+
+    assertThat(permitAfterAStart(fleet, "d000-a")).isEqualTo(Permit.NONE);
+    assertThat(permitAfterAStart(fleet, "t0")).isEqualTo(Permit.FOUNDING);
+    assertThat(permitAfterAStart(fleetOn("one", "two"), "d000-a")).isEqualTo(Permit.FOUNDING);
+  }
+
+  @Test
+  void butNotANodeThatWasMovedThere() throws IOException {
+    Path moves = new FleetDir(root).movesFile();
+    FleetDir.writeJson(moves, MovedNodes.read(moves).with("t0", 1));
+
+    assertThat(permitAfterAStart(fleetOn("one", "two"), "t0")).isEqualTo(Permit.NONE);
+  }
+
+  @Test
+  void theConfigurationOfAFleetOnOneMachineFoundsNothingElsewhere() throws IOException {
+    assertThat(permitAfterAStart(fleetOn("one"), "t0")).isEqualTo(Permit.NONE);
+  }
+
+  private Permit permitAfterAStart(FleetConfig config, String node) throws IOException {
+    var dir = new FleetDir(root);
+    PermitFile.grantAtFirstStart(dir, config, List.of(config.process(node)));
+    return PermitFile.of(dir, config, node).read();
+  }
+
+  private static FleetConfig fleetOn(String... hosts) {
+    var blueprint =
+        new Blueprint(1, 0, 1, 1, OptionalLong.empty(), false, List.of(hosts), List.of(hosts));
+    return blueprint.place(Tokens.create(blueprint.depotNames()), _ -> 1);
+  }
+}
