@@ -1128,6 +1128,7 @@ components:
         state: {type: array, items: {type: object}}
         offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
+        divided_at: {$ref: '#/components/schemas/DividedAt'}
         learns: {type: string, description: 'The most that the rules can learn of blinded values with none disclosed. Empty if that is nothing.'}
         cautions: {type: array, items: {type: string}, description: 'Those of the warnings that are about what the answers mean.'}
         source: {type: string}
@@ -1150,6 +1151,7 @@ components:
         made_at: {$ref: '#/components/schemas/TimeOrNull'}
         from: {$ref: '#/components/schemas/TimeOrNull'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
+        divided_at: {$ref: '#/components/schemas/DividedAt'}
         running: {type: boolean}
         source: {type: string}
         diff: {type: string, description: 'From the version before, in the unified format.'}
@@ -1171,7 +1173,12 @@ components:
         author: {type: string}
         made_at: {$ref: '#/components/schemas/Time'}
         programs: {type: array, items: {type: string}, description: 'Those that read it. Only PUT gives them.'}
-        warnings: {type: array, items: {type: string}, description: 'Rows of those programs that can fall between the two tables. Only PUT gives them.'}
+        warnings: {type: array, items: {type: string}, description: 'Joins of those programs for which the old table uses no later fact. Only PUT gives them.'}
+        divided_at: {type: object, additionalProperties: {$ref: '#/components/schemas/DividedAt'}, description: 'For each of those programs. Only PUT gives it.'}
+    DividedAt:
+      description: 'For each output, the clock after which the facts belong to the new version. It is empty if the version takes all facts.'
+      type: object
+      additionalProperties: {$ref: '#/components/schemas/Time'}
     Need:
       type: object
       required: [stream, through, depots]

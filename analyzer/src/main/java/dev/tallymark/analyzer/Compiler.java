@@ -4,15 +4,14 @@ import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.lookback.EndGuards;
 import dev.tallymark.analyzer.lookback.ExactStamps;
-import dev.tallymark.analyzer.lookback.Handover;
 import dev.tallymark.analyzer.lookback.LookBack;
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.StretchGuards;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -30,16 +29,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
 public final class Compiler {
-  /** Why a version under an older revision of the schema cannot take over from its predecessors. */
-  public static final String OLDER_SCHEMA =
-      "the rules before it may still be waiting on rows, and they read a part of the schema that it"
-          + " does not see. Put its source as a replacement, under the newest schema";
+
+  private static final String EMBEDDED_VERSIONS =
+      "its stored plan also gives rows of earlier versions, which now need runs of their own. Replace the program to give them those";
 
   /** Any number above one shows the keys, and none changes what an answer waits for. */
   public static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
@@ -56,23 +52,12 @@ public final class Compiler {
 
   /**
    * @param own the version's rules as they were written
-   * @param isProbe whether even those were put together from the rules of an accepted program
-   * @param hasGuards whether its hand-over leaves out rows that were final before the start
-   * @param plainer the same run with a plainer hand-over, in case this one cannot be planned
+   * @param analysis those rules, for the stretches of the run
+   * @param isProbe whether even its own were put together from the rules of an accepted program
    */
-  record Run(
-      Analysis own,
-      Analysis analysis,
-      StartPoint startPoint,
-      boolean isProbe,
-      boolean hasGuards,
-      Optional<Supplier<Result<Run>>> plainer) {
-    Run(Analysis own, Analysis analysis, StartPoint startPoint) {
-      this(own, analysis, startPoint, false, false, Optional.empty());
-    }
-
+  record Run(Analysis own, Analysis analysis, boolean isProbe) {
     Run asProbe() {
-      return new Run(own, analysis, startPoint, true, hasGuards, plainer);
+      return new Run(own, analysis, true);
     }
   }
 
@@ -124,27 +109,14 @@ public final class Compiler {
   /** A plan for the answers after a start point, which reads no further back than they need. */
   public static Result<Compiled> compile(
       Schema schema, Source source, Layout layout, StartPoint startPoint) {
-    return compile(schema, source, layout, startPoint, _ -> schema);
-  }
-
-  /**
-   * The same for a version with predecessors, each of which sees its own revision of the schema.
-   * The result's start point names only those predecessors that the plan needs.
-   */
-  public static Result<Compiled> compile(
-      Schema schema,
-      Source source,
-      Layout layout,
-      StartPoint startPoint,
-      IntFunction<Schema> revisions) {
     return Language.check(schema, source)
-        .then(program -> analyzeRun(program, startPoint, revisions))
-        .then(run -> planToStore(run, layout));
+        .then(program -> analyze(program, startPoint.scope()))
+        .then(run -> planToStore(run, layout, startPoint));
   }
 
   /** The program's later runs are planned by what this plan says of its {@link RangeEnds}. */
-  private static Result<Compiled> planToStore(Run run, Layout layout) {
-    return plan(run, layout, run.startPoint)
+  private static Result<Compiled> planToStore(Run run, Layout layout, StartPoint startPoint) {
+    return plan(run, layout, startPoint)
         .then(
             made ->
                 Result.of(
@@ -158,72 +130,29 @@ public final class Compiler {
                     List.of()));
   }
 
-  private static Result<Run> analyzeRun(
-      Program program, StartPoint startPoint, IntFunction<Schema> revisions) {
-    return analyze(
-        program,
-        startPoint,
-        one ->
-            one.source().isEmpty()
-                ? Result.of(program, List.of())
-                : Language.check(
-                    revisions.apply(one.schemaRevision()),
-                    new Source("earlier version", one.source())));
+  /** The rules of one run. */
+  static Result<Run> analyze(Program program, RunScope scope) {
+    return Analyzer.analyze(ScopedProgram.of(program, scope)).then(own -> divided(own, scope));
   }
 
-  /** The rules of one run, with those that take over rows from its predecessors. */
-  static Result<Run> analyze(
-      Program program, StartPoint startPoint, Function<Predecessor, Result<Program>> check) {
-    return analyze(program, startPoint, check, true);
-  }
-
-  private static Result<Run> analyze(
-      Program program,
-      StartPoint startPoint,
-      Function<Predecessor, Result<Program>> check,
-      boolean mayShare) {
-    RunScope scope = startPoint.scope();
-    Result<Analysis> own = Analyzer.analyze(ScopedProgram.of(program, scope));
-    if (scope.predecessors().isEmpty() || own.value().isEmpty()) {
-      return own.then(analysis -> Result.of(new Run(analysis, analysis, startPoint), List.of()));
-    }
-    var handover = new Handover(own.orElseThrow(), startPoint, mayShare);
-    Program later = own.orElseThrow().program();
-    for (Predecessor one : scope.predecessors()) {
-      // If this build refuses the old rules, it cannot tell what they derive.
-      check
-          .apply(one)
-          .then(old -> Analyzer.analyze(ScopedProgram.before(later, old, one)))
-          .value()
-          .ifPresent(old -> handover.add(one, old));
-    }
-    if (handover.lacksSchema()) {
+  static Result<Run> divided(Analysis own, RunScope scope) {
+    if (scope.embedded().isPresent()) {
       return Result.refused(
-          List.of(Diagnostic.error("older-schema", OLDER_SCHEMA, Span.NOWHERE, "")));
+          List.of(Diagnostic.error("embedded-versions", EMBEDDED_VERSIONS, Span.NOWHERE, "")));
     }
-    var narrowed =
-        new StartPoint(startPoint.start(), startPoint.since(), scope.after(handover.needed()));
-    Result<Analysis> whole =
-        handover.needed().isEmpty()
-            ? own
-            : attempt(handover.hasGuards(), () -> Analyzer.analyzeGuarded(handover.program()));
-    // The guards and the shared copy look values up in further relations, which blinding may bar.
-    var unguarded =
-        new StartPoint(startPoint.start(), startPoint.since(), scope.comparedWith(List.of()));
-    Optional<Supplier<Result<Run>>> plainer =
-        handover.hasGuards() || handover.shares()
-            ? Optional.of(
-                () -> analyze(program, unguarded, check, handover.hasGuards() && mayShare))
-            : Optional.empty();
-    if (whole.value().isEmpty() && plainer.isPresent()) {
-      return plainer.orElseThrow().get();
-    }
-    return whole.then(
-        analysis ->
-            Result.of(
-                new Run(
-                    own.orElseThrow(), analysis, narrowed, false, handover.hasGuards(), plainer),
-                List.of()));
+    Result<Analysis> guarded =
+        scope.stretches().isEmpty()
+            ? Result.of(own, List.of())
+            : Analyzer.analyzeGuarded(StretchGuards.apply(linearized(own), scope.stretches()));
+    return guarded.then(analysis -> Result.of(new Run(own, analysis, false), List.of()));
+  }
+
+  /** Once it has guards, a closure can no longer be recognized. */
+  private static Analysis linearized(Analysis whole) {
+    Program linear = LinearizeClosures.apply(whole.program());
+    return linear.rules().equals(whole.program().rules())
+        ? whole
+        : Analyzer.analyzeGuarded(linear).value().orElse(whole);
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */
@@ -248,26 +177,14 @@ public final class Compiler {
   /** The plan and its explanation, which has a warning for each window that a `since` cuts. */
   public static Result<Explained> compileAndExplain(
       Result<Program> checked, Layout layout, StartPoint startPoint) {
-    return compileAndExplain(checked, layout, startPoint, _ -> checked.orElseThrow().schema());
-  }
 
-  /** The same for a version that may have predecessors. Its plan is that of {@link #compile}. */
-  public static Result<Explained> compileAndExplain(
-      Result<Program> checked,
-      Layout layout,
-      StartPoint startPoint,
-      IntFunction<Schema> revisions) {
     Result<Analysis> written =
         checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())));
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
-            .then(
-                analysis ->
-                    startPoint.scope().predecessors().isEmpty()
-                        ? Result.of(new Run(analysis, analysis, startPoint), List.of())
-                        : analyzeRun(checked.orElseThrow(), startPoint, revisions))
-            .then(run -> planToStore(run, layout));
+            .then(analysis -> divided(analysis, startPoint.scope()))
+            .then(run -> planToStore(run, layout, startPoint));
     return new Result<>(
         result
             .value()
@@ -286,28 +203,12 @@ public final class Compiler {
    * its end. Either all derivations of a row are dropped so, or none is.
    */
   static Result<Compiled> plan(Run run, Layout layout, StartPoint startPoint) {
-    Result<Compiled> planned = attempt(run.hasGuards, () -> planAsItIs(run, layout, startPoint));
-    return planned.value().isEmpty() && run.plainer.isPresent()
-        ? run.plainer
-            .orElseThrow()
-            .get()
-            .then(plainer -> plan(run.isProbe ? plainer.asProbe() : plainer, layout, startPoint))
-        : planned;
-  }
 
-  /** Guards that use up the budget are done without, like those that cannot be planned. */
-  private static <T> Result<T> attempt(boolean hasGuards, Supplier<Result<T>> passes) {
-    return hasGuards
-        ? CompileBudget.tentatively(passes).orElse(new Result<>(Optional.empty(), List.of()))
-        : passes.get();
-  }
-
-  private static Result<Compiled> planAsItIs(Run run, Layout layout, StartPoint startPoint) {
     Analysis whole = run.analysis;
     var planning = new Planning(run, layout);
     long until = startPoint.scope().until();
     if ((until == Time.FOR_EVER && startPoint.start() == Time.NEVER)
-        || ExactStamps.holdFor(whole)) {
+        || ExactStamps.holdFor(run.own)) {
       return planFromStart(whole, planning, startPoint);
     }
     Result<Analysis> ended =
@@ -328,12 +229,7 @@ public final class Compiler {
         return plan(whole, planning, restricted);
       }
     }
-    Program linear = LinearizeClosures.apply(whole.program());
-    Analysis plain =
-        linear.rules().equals(whole.program().rules())
-            ? whole
-            : Analyzer.analyzeGuarded(linear).value().orElse(whole);
-    return Analyzer.analyzeGuarded(StartGuards.apply(plain, startPoint.start()))
+    return Analyzer.analyzeGuarded(StartGuards.apply(linearized(whole), startPoint.start()))
         .then(guarded -> planFromStart(guarded, planning, startPoint));
   }
 

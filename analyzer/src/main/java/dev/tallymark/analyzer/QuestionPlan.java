@@ -27,18 +27,15 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
    */
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
-    return Compiler.analyze(program, asked, _ -> Result.of(program, List.of()))
-        .then(run -> plan(run, layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
+    return Compiler.analyze(program, asked.scope())
+        .then(run -> plan(run, layout, kept(run.analysis(), asked, expiredThrough)));
   }
 
   /** The same for rules that are parts of an accepted program, which may be rewritten further. */
   public static Result<QuestionPlan> ofProbe(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
-    return Compiler.analyze(parts, asked, _ -> Result.of(parts, List.of()))
-        .then(
-            run ->
-                plan(
-                    run.asProbe(), layout, kept(run.analysis(), run.startPoint(), expiredThrough)));
+    return Compiler.analyze(parts, asked.scope())
+        .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
   }
 
   /**
@@ -48,12 +45,8 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   public static Result<QuestionPlan> withLooseTicks(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
     return Analyzer.analyzeGuarded(ScopedProgram.of(parts, asked.scope()))
-        .then(
-            analysis ->
-                plan(
-                    new Compiler.Run(analysis, analysis, asked).asProbe(),
-                    layout,
-                    kept(analysis, asked, expiredThrough)));
+        .then(analysis -> Compiler.divided(analysis, asked.scope()))
+        .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
   }
 
   private static Result<QuestionPlan> plan(Compiler.Run run, Layout layout, StartPoint covered) {

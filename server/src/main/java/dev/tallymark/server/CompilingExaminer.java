@@ -65,7 +65,7 @@ public final class CompilingExaminer implements Examiner {
 
   private final Genesis genesis;
 
-  /** A restored version's predecessors may see a later revision than it does. */
+  /** The runs of one program may see different revisions of the schema. */
   private final Genesis allRevisions;
 
   private final IntFunction<Schema> revisions;
@@ -244,8 +244,7 @@ public final class CompilingExaminer implements Examiner {
             .map(run -> ProgramRangeEnds.of(run, allRevisions))
             .orElse(RangeEnds.AT_LAST_VALUE);
     Verdict verdict =
-        verdict(
-            ends.during(() -> compile(genesis, revisions, source, startPoint, localWork, poll)));
+        verdict(ends.during(() -> compile(genesis, source, startPoint, localWork, poll)));
     if (!deployed && verdict instanceof Accepted planned) {
       verdict = verdict(planned.asNew());
     }
@@ -293,18 +292,13 @@ public final class CompilingExaminer implements Examiner {
    */
   public static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
-    return compile(genesis, revisionsOf(genesis), source, startPoint, LocalWork.AT_DEPOTS, poll);
+    return compile(genesis, source, startPoint, LocalWork.AT_DEPOTS, poll);
   }
 
   private static Result<Accepted> compile(
-      Genesis genesis,
-      IntFunction<Schema> revisions,
-      Source source,
-      StartPoint startPoint,
-      LocalWork localWork,
-      Runnable poll) {
+      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     try {
-      return acceptAsItsDraft(genesis, revisions, source, startPoint, localWork, poll);
+      return acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -323,27 +317,20 @@ public final class CompilingExaminer implements Examiner {
    * which has none. So a program that is anywhere near the limits is judged as a draft first.
    */
   private static Result<Accepted> acceptAsItsDraft(
-      Genesis genesis,
-      IntFunction<Schema> revisions,
-      Source source,
-      StartPoint startPoint,
-      LocalWork localWork,
-      Runnable poll) {
+      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     if (startPoint.equals(StartPoint.BEGINNING)) {
-      return acceptWithin(DRAFT_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
+      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, localWork, poll);
     }
     Result<Accepted> small =
-        acceptWithin(SMALL_PERCENT, genesis, revisions, source, startPoint, localWork, poll);
+        acceptWithin(SMALL_PERCENT, genesis, source, startPoint, localWork, poll);
     if (small.diagnostics().stream().noneMatch(found -> found.code().equals("too-large"))) {
       return small;
     }
     Result<Accepted> draft =
-        acceptWithin(
-            DRAFT_PERCENT, genesis, revisions, source, StartPoint.BEGINNING, localWork, poll);
+        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, localWork, poll);
     return draft.value().isEmpty()
         ? draft
-        : acceptWithin(
-            percentFor(startPoint), genesis, revisions, source, startPoint, localWork, poll);
+        : acceptWithin(percentFor(startPoint), genesis, source, startPoint, localWork, poll);
   }
 
   /** The run of a version is resumed with the budget that its replacement had. */
@@ -356,7 +343,6 @@ public final class CompilingExaminer implements Examiner {
   private static Result<Accepted> acceptWithin(
       int percent,
       Genesis genesis,
-      IntFunction<Schema> revisions,
       Source source,
       StartPoint startPoint,
       LocalWork localWork,
@@ -365,12 +351,11 @@ public final class CompilingExaminer implements Examiner {
         new StartupCost(
             genesis, source, new CompileBudget(StartupCost.STEPS / 100 * percent, poll));
     return new CompileBudget(CompileBudget.STEPS / 100 * percent, poll)
-        .limit(source, () -> accept(genesis, revisions, source, startPoint, localWork, startup));
+        .limit(source, () -> accept(genesis, source, startPoint, localWork, startup));
   }
 
   private static Result<Accepted> accept(
       Genesis genesis,
-      IntFunction<Schema> revisions,
       Source source,
       StartPoint startPoint,
       LocalWork localWork,
@@ -381,7 +366,7 @@ public final class CompilingExaminer implements Examiner {
       return Result.refused(inputs);
     }
     var layout = new Layout.Fleet(genesis.fleet().shards().size(), localWork);
-    return Compiler.compileAndExplain(checked, layout, startPoint, revisions)
+    return Compiler.compileAndExplain(checked, layout, startPoint)
         .then(
             both ->
                 CompiledProgram.of(source, both.plan(), both.lookBack())

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
@@ -40,26 +39,12 @@ class OutdatedPlansTest {
     assertThat(ann.now("roams").requestedStart()).isEqualTo(START);
   }
 
-  /** A node of the earlier build does not know the topic, and could not read the new plan. */
-  @Test
-  void thePlanStaysUntilTheLastNodeIsUpgraded() {
-    Deployment program = deployWithoutGuards();
-    Runnable upgrade =
-        fleet.world.network().lose(it -> it.topic() == Topic.REVISIONS && it.to().equals("d001-b"));
-    restartTallies();
-    assertThat(ann.now("roams")).isEqualTo(program);
-
-    upgrade.run();
-    fleet.settle();
-    assertThat(ann.now("roams").options().plan()).isNotEqualTo(program.options().plan());
-  }
-
   @Test
   void thePlansOfThisBuildStay() {
     ann.deploy("roams", ROAMS, START);
     ann.replace(ann.now("roams"), ScriptedFleet.QUIET.replace("quiet", "roams"), 3000);
     ann.replace(ann.now("roams"), ROAMS, 4000);
-    assertThat(ann.now("roams").startPoint().scope().predecessors()).isNotEmpty();
+    assertThat(ann.now("roams").earlierRuns()).isNotEmpty();
     Deployment program = ann.now("roams");
     restartTallies();
 
@@ -76,7 +61,7 @@ class OutdatedPlansTest {
   }
 
   @Test
-  void aRunIsNotStoppedForAPlanThatNeedsADepotWhichHasLeftAndIsOff() {
+  void theNewPlanWaitsForADepotWhichHasLeftAndIsOff() {
     Deployment program = deployWithoutGuards();
     fleet.scan("A", "d001", 1500, "arrive");
     fleet.close(2000, "d000");
@@ -85,10 +70,9 @@ class OutdatedPlansTest {
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
     restartTallies();
     fleet.scan("A", "d000", 5000, "arrive");
-    assertThat(fleet.answers("t0", program)).containsExactly(List.of("A"));
-
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).start());
     fleet.world.run(60_000);
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("A"));
     assertThat(ann.now("roams").options().plan()).isNotEqualTo(program.options().plan());
   }
 
@@ -109,19 +93,26 @@ class OutdatedPlansTest {
   }
 
   @Test
-  @KnownBug("the row that the old plan hides")
-  void aRunWhoseFactsHaveExpiredLosesNoRowEither() {
+  void aRunWhoseFactsHaveExpiredIsSuspendedBeforeItsProgressPassesARow() {
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
     Deployment program = deployWithoutGuards();
-    fleet.catalog.apply(
-        new Change.Retain(OptionalLong.of(ScriptedFleet.HOUR), OptionalLong.empty()));
     fleet.scan("A", "d000", 100, "arrive");
     fleet.scan("A", "d001", 200, "arrive");
     fleet.close(9 * ScriptedFleet.HOUR, "d000", "d001");
-    fleet.world.run(60_000);
-    restartTallies();
+    fleet.catalog.apply(
+        new Change.Retain(OptionalLong.of(ScriptedFleet.HOUR), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(8 * ScriptedFleet.HOUR, ScriptedFleet.HOUR));
+
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
     fleet.scan("A", "d001", 10 * ScriptedFleet.HOUR, "arrive");
 
-    assertThat(fleet.answers("t0", program)).as("the row that the old plan hides").hasSize(1);
+    fleet.close(20 * ScriptedFleet.HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+    assertThat(ann.progressAt("t0", program)).isLessThanOrEqualTo(9 * ScriptedFleet.HOUR);
+    assertThat(fleet.tally("t0").node().suspended(ann.now("roams")))
+        .get()
+        .asString()
+        .contains("another version of Tallymark planned it", "expired");
   }
 
   private Deployment deployWithoutGuards() {
@@ -139,8 +130,9 @@ class OutdatedPlansTest {
     fleet.catalog.apply(
         new Change.AddProgram("roams", ROAMS, 0, true)
             .with(new CompiledProgram(lookBack, plain.outline(), plain.plan())));
+    Deployment asStored = ann.now("roams");
     fleet.settle();
-    return ann.now("roams");
+    return asStored;
   }
 
   private void restartTallies() {

@@ -4,14 +4,10 @@ import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Versions;
 import dev.tallymark.tally.replace.ReplaceOutcome;
-import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -23,28 +19,23 @@ class OwedRowsTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
-  void theyOutlastVersionsThatAFullCatalogHasDropped() {
+  void theyOutlastLaterVersionsThatHaveEnded() {
     Deployment program = ann.deploy("p", missing("100h"));
     fleet.scan("A", "d000", HOUR, "arrive");
     replaceAt(20, missing("2h"));
     replaceAt(21, missing("90m"));
     close(22);
-    dropEndedVersions();
+    assertThat(ann.now("p").earlierRuns()).map(run -> run.tenure().version()).containsExactly(1);
     replaceAt(23, missing("1h"));
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v4");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v1");
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
   }
 
   @Test
-  void aReplacementThatWouldLoseThemIsRefusedUntilTheyAreGivenUp() {
+  void aReplacementWithoutHandoverGivesUpThoseOfAllEarlierVersions() {
     Deployment program = expireTheFactsOfAnEndlessWait();
-
-    assertThat(ann.replace(program, missing("1h"), 60 * HOUR))
-        .isInstanceOf(ReplaceOutcome.CannotStart.class)
-        .asString()
-        .contains("have expired", "`handover=false`");
-    assertThat(ann.now("p")).isEqualTo(program);
 
     assertThat(ann.replaceWithoutHandover(program, missing("1h"), OptionalLong.of(60 * HOUR)))
         .isEqualTo(done(60 * HOUR, "p"));
@@ -52,16 +43,31 @@ class OwedRowsTest {
     fleet.scan("C", "d000", 69 * HOUR + 1, "arrive");
     replaceAt(70, missing("1m"));
     close(200);
-    assertThat(ann.rowsAt("t0", program)).containsExactly("B v2", "C v4");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("B v2", "C v3");
   }
 
   @Test
-  void theyStillComeAfterThatRefusal() {
+  void aReplacementThatWouldLoseThemIsRefusedUntilTheyAreGivenUp() {
+    Deployment program = ann.deploy("p", ENDLESS);
+    fleet.scan("A", "d000", HOUR, "arrive");
+    expireTheFirstFacts();
+
+    assertThat(ann.replace(program, missing("1h"), 60 * HOUR))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class)
+        .asString()
+        .contains("have expired", "`handover=false`");
+    assertThat(ann.now("p")).isEqualTo(program);
+    assertThat(ann.replaceWithoutHandover(program, missing("1h"), OptionalLong.empty()))
+        .isEqualTo(done(50 * HOUR, "p"));
+  }
+
+  @Test
+  void theyStillComeAfterAnotherReplacementThoughTheirFactsHaveExpired() {
     Deployment program = expireTheFactsOfAnEndlessWait();
-    ann.replace(program, missing("1h"), 60 * HOUR);
+    replaceAt(60, missing("1h"));
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v2");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v1");
   }
 
   @Test
@@ -88,10 +94,9 @@ class OwedRowsTest {
     ann.replaceWithoutHandover(program, missing("2h"), OptionalLong.of(20 * HOUR));
     replaceAt(21, missing("1h"));
 
-    assertThat(ann.now("p").versionRuns())
-        .flatMap(run -> run.startPoint().scope().predecessors())
-        .map(Predecessor::until)
-        .containsExactly(21 * HOUR);
+    assertThat(ann.now("p").earlierRuns())
+        .map(run -> run.tenure().until())
+        .containsExactly(20 * HOUR, 22 * HOUR);
   }
 
   @Test
@@ -103,11 +108,10 @@ class OwedRowsTest {
     replaceAt(40, missing("1h"));
     close(200);
 
-    assertThat(ann.rowsAt("t0", program)).containsExactly("A v4");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("A v1");
   }
 
   @Test
-  @KnownBug("once the last of them has come")
   void nothingHasToBeGivenUpOnceTheyHaveAllCome() {
     Deployment program = expireTheFactsOfAnEndlessWait();
     close(200);
@@ -121,24 +125,15 @@ class OwedRowsTest {
     ann.deploy("p", ENDLESS);
     fleet.scan("A", "d000", HOUR, "arrive");
     replaceAt(10, missing("2h"));
+    expireTheFirstFacts();
+    return ann.now("p");
+  }
+
+  private void expireTheFirstFacts() {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(20 * HOUR), OptionalLong.empty()));
     close(50);
     fleet.world.run(60_000);
     assertThat(fleet.catalog.fleet().retention().expiredThrough()).isGreaterThan(HOUR);
-    return ann.now("p");
-  }
-
-  private void dropEndedVersions() {
-    Deployment now = ann.now("p");
-    Versions all = now.options().versions();
-    assertThat(all.earlier()).isEmpty();
-    var last =
-        new Versions(all.tenure(), List.of(all.stored().getLast()), List.of(), all.tablesKnown());
-    var schedule = new Change.Schedule(now.id(), now.with(now.options().withVersions(last)));
-    fleet.catalog.apply(
-        new Change.ScheduleRuns(Optional.empty(), Optional.empty(), List.of(schedule), List.of()));
-    fleet.settle();
-    assertThat(ann.now("p").history()).hasSize(1);
   }
 
   private void replaceAt(int hour, String source) {

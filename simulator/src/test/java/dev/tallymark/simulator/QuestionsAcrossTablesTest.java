@@ -49,7 +49,7 @@ class QuestionsAcrossTablesTest {
   private final QuestionFleet fleet =
       new QuestionFleet(1, SCHEMA, Map.of("patience", List.of(List.of(20 * HOUR))), 1);
 
-  /** One rule looks ahead and one back, so the rules that take over read further back than both. */
+  /** One rule looks ahead and one back. */
   @Test
   void noAnswerAfterATableIsSkippedOnceFactsHaveExpired() {
     assertThatNoException().isThrownBy(() -> askAfterAnExpiry(96));
@@ -59,6 +59,18 @@ class QuestionsAcrossTablesTest {
   @ValueSource(ints = {60, 120})
   void noneIsSkippedAfterAnEarlierOrALaterExpiry(int expiredHour) {
     askAfterAnExpiry(expiredHour);
+  }
+
+  @Test
+  void theStartSuitsALaterTableThoughTheFirstHasExpired() {
+    putPatience(1, 95);
+    scanEveryHour(90, 160);
+    expireThrough(100);
+
+    Ask ask = start(MISSING.replace("t + w", "t + 20h"));
+
+    assertThat(ask.covered().start()).isEqualTo(120 * HOUR);
+    assertThat(parcelsOf(ask)).containsExactlyElementsOf(hours(101, 140));
   }
 
   private void askAfterAnExpiry(int expiredHour) {
@@ -150,7 +162,6 @@ class QuestionsAcrossTablesTest {
   }
 
   @Test
-  @KnownBug("the rows from before the start")
   void norIfThatIsJoinedWithAnotherFact() {
     assertThat(
             afterTwoTables(
@@ -161,14 +172,14 @@ class QuestionsAcrossTablesTest {
 
   /** A later scan is within the 5 hours of the table in between, and beyond the 3 of the last. */
   @Test
-  void aRowThatTheTableInBetweenRefutedStillComes() {
+  void aScanOfTheTableInBetweenIsDecidedByThatTableAlone() {
     fleet.play(new Fact("scan", "d000", 128 * HOUR, List.of("1", "d000", 128 * HOUR)));
     fleet.play(new Fact("scan", "d000", 132 * HOUR, List.of("1", "d000", 132 * HOUR)));
     String source =
         MISSING
             + "o(p, t) :- scan{parcel: p, at: t}, patience(w), w > 10h, !{ scan{parcel: p, at: u}, u = t + 20h }.";
 
-    assertThat(afterTwoTables(source)).contains(1);
+    assertThat(afterTwoTables(source)).isNotEmpty().doesNotContain(1);
   }
 
   private List<Integer> afterTwoTables(String source) {
@@ -218,7 +229,7 @@ class QuestionsAcrossTablesTest {
   }
 
   @Test
-  void anEarlierTableHandsItsRowsOverThoughItsRelationIsAnOutput() {
+  void anEarlierTableGivesItsRowsThoughItsRelationIsAnOutput() {
     putPatience(5, 130);
     scanEveryHour(115, 160);
 
@@ -230,8 +241,7 @@ class QuestionsAcrossTablesTest {
 
   /** Each table counts only the scans of its own hour, and neither was in force for its scan. */
   @Test
-  @KnownBug("the row that both tables derive")
-  void aRowWithNoTimeThatTheOldTableDerivesFromALaterFactIsGiven() {
+  void aRowThatEachTableDerivesOnlyFromTheOthersFactsIsNoAnswer() {
     putPatience(5, 10);
     for (long hour : List.of(5L, 20L)) {
       fleet.play(new Fact("scan", "d000", hour * HOUR, List.of("1", "d000", hour * HOUR)));
@@ -246,7 +256,7 @@ class QuestionsAcrossTablesTest {
             o(p) :- scan{parcel: p, at: t}, patience(w), t = w.
             """);
 
-    assertThat(parcelsOf(ask)).as("the row that both tables derive").containsExactly(1);
+    assertThat(parcelsOf(ask)).isEmpty();
   }
 
   private Ask start(String source) {

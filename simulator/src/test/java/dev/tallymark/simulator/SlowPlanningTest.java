@@ -49,21 +49,6 @@ class SlowPlanningTest {
   }
 
   @Test
-  void aNodeRunsNewProgramsWhileItLooksForOutdatedPlans() {
-    ann.deploy("old", Reviser.hits("arrive"));
-    var looked = new ArrayList<String>();
-    fleet.busyThreads.occupy(purpose -> purpose.equals("old-plans") && looked.add(purpose));
-    fleet.tally("t0").crash();
-    fleet.tally("t0").start();
-    fleet.settle();
-    Deployment program = ann.deploy("new", Reviser.hits("depart"));
-    fleet.scan("A", "d000", 1, "depart");
-
-    assertThat(looked).isNotEmpty();
-    assertThat(fleet.answers("t0", program)).hasSize(1);
-  }
-
-  @Test
   void theReadersOfATableDoNotWaitWhileOneOfThemIsPlanned() {
     String reads = Reviser.hits("arrive").replace("}.", ", depot: d}, !region(d, \"none\").");
     Deployment program = ann.deploy("p", reads);

@@ -23,7 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A reader with a start evaluates only the earlier tables that may still owe it a row. */
+/**
+ * A reader with a start gets the rows that earlier tables still owe, each from a plan of its own.
+ */
 class StartAfterManyTablesTest {
   private static final int TABLES = 10;
 
@@ -46,36 +48,18 @@ class StartAfterManyTablesTest {
       new QuestionFleet(1, SCHEMA, Map.of("hub", List.of(List.of("d000"))), 1);
 
   @Test
-  void aQuestionWhoseRowTellsItsWaitEvaluatesNoEarlierTable() {
+  void aQuestionWhoseRowTellsItsWaitGivesWhatWasOpenAtItsStart() {
     scan("over", "d000", 1, 100);
     scan("open", "d000", 1, 150);
     putManyTables();
 
     Ask ask = askAfterTheTables(DUE_IN_ROW);
 
-    assertThat(ask.covered().scope().predecessors()).isEmpty();
     assertThat(parcelsOf(ask)).containsExactly("open");
   }
 
   @Test
-  void aProgramWhoseRowTellsItsWaitEvaluatesNoEarlierTable() {
-    var scripted = new ScriptedFleet(2, 2, 1);
-    var ann = new Reviser(scripted, "t0");
-    ann.putRegion("north", HOUR);
-    ann.putRegion("south", 2 * HOUR);
-    String source =
-        """
-        .decl o(parcel: symbol, due: time) .output o
-        o(p, x) :- scan{parcel: p, depot: d, due: x}, region(d, _),
-            !{ scan{parcel: p, status: "delivered", at: u}, u <= x }.
-        """;
-
-    assertThat(ann.deploy("p", source, StartPoint.at(3 * HOUR)).startPoint().scope().predecessors())
-        .isEmpty();
-  }
-
-  @Test
-  void aRowThatDoesNotTellItsWaitIsStillTakenOver() {
+  void aRowThatDoesNotTellItsWaitStillComes() {
     scan("twice", "d000", 1, 150);
     scan("twice", "d001", 1, 2);
     putHubs(10, "d001");
@@ -98,7 +82,6 @@ class StartAfterManyTablesTest {
   }
 
   @Test
-  @KnownBug("the negations in the plan")
   void norDoesThePlanForAWaitThatListsAWholeTable() {
     String source =
         DUE_NOT_IN_ROW.replace("at: u},", "depot: e, at: u}, listed(e, _),")
@@ -111,7 +94,6 @@ class StartAfterManyTablesTest {
   }
 
   @Test
-  @KnownBug("the negations in the plan")
   void norDoesThePlanThatLooksUpABlindedValueInANegatedTable() {
     String blinded = SCHEMA.replace("parcel: symbol", "parcel: symbol blinded");
     fleet = new QuestionFleet(1, blinded, Map.of("hub", List.of(List.of("d000"))), 1);
@@ -127,7 +109,7 @@ class StartAfterManyTablesTest {
   /** Only the founding table lists d000, and it was in force for the first two scans alone. */
   @ParameterizedTest
   @ValueSource(strings = {"", ".output hub"})
-  void aRowIsTakenOverFromTheEarliestOfManyTables(String furtherOutput) {
+  void aRowComesFromTheEarliestOfManyTables(String furtherOutput) {
     scan("twice", "d000", 1, 150);
     scan("twice", "d001", 1, 2);
     scan("too late", "d000", 4, 150);

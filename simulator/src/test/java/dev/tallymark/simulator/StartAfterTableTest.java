@@ -48,7 +48,8 @@ class StartAfterTableTest {
     scanAroundTheTable();
     close(100);
 
-    assertThat(parcelsOf(program)).containsExactlyInAnyOrder("open", "open for long", "own");
+    assertThat(parcelsOf(program))
+        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
   }
 
   @Test
@@ -61,7 +62,8 @@ class StartAfterTableTest {
             now.id(), 1, CompiledProgram.compile(now, fleet.genesis(), now.startAfter(23 * HOUR))));
     close(100);
 
-    assertThat(parcelsOf(program)).containsExactlyInAnyOrder("open", "open for long", "own");
+    assertThat(parcelsOf(program))
+        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
   }
 
   @Test
@@ -77,15 +79,15 @@ class StartAfterTableTest {
     assertThat(parcelsOf(program)).contains("open", "open for long", "own");
   }
 
-  /** The table in between gave one row at 21 hours, and handed another over at 21.5. */
+  /** Its waits are not known in advance, so each table decides the scans of its own time. */
   @Test
   void noneComesThatWasFinalUnderATableInBetweenEvenAfterAResume() {
     ann.putRegion("ten  hours", HOUR);
-    ann.putRegion("3 h", 20 * HOUR);
+    ann.putRegion("1", 20 * HOUR);
     ann.putRegion("2h", 21 * HOUR);
     fleet.scan("open", "d000", 16 * HOUR, "arrive");
-    fleet.scan("given", "d000", 18 * HOUR, "arrive");
-    fleet.scan("handed over", "d000", 18 * HOUR + HOUR / 2, "arrive");
+    fleet.scan("given", "d000", 20 * HOUR + 1, "arrive");
+    fleet.scan("decided", "d000", 21 * HOUR, "arrive");
     Deployment program = ann.deploy("p", MISSING, START);
     close(23);
     Deployment now = ann.now("p");
@@ -97,18 +99,19 @@ class StartAfterTableTest {
     assertThat(parcelsOf(program)).containsExactly("open");
   }
 
-  /** The first text's table gave one row at 21 hours, and handed another over at 21.5. */
+  /** The first table gave one row at 21.5 hours, and another at 22. */
   @Test
   void noneComesThatWasFinalAtTheStartOnceTheTextIsReplaced() {
     Deployment program = startAfterAShorterTable();
-    fleet.scan("handed over late", "d000", 11 * HOUR + HOUR / 2, "arrive");
+    fleet.scan("decided late", "d000", 11 * HOUR + HOUR / 2, "arrive");
     close(23);
     assertThat(
             ann.replace(program, MISSING.replace("hours =", "p != \"test\", hours ="), 23 * HOUR))
         .isEqualTo(done(23 * HOUR, "p"));
     close(100);
 
-    assertThat(parcelsOf(program)).containsExactlyInAnyOrder("open", "open for long", "own");
+    assertThat(parcelsOf(program))
+        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
   }
 
   /** The table at the start refuted the row. The one before it and the new text derive it. */
@@ -141,15 +144,14 @@ class StartAfterTableTest {
     assertThat(ann.putRegion("2h", 20 * HOUR)).isEqualTo(done(20 * HOUR, "p"));
     close(100);
 
-    assertThat(ann.rowsAt("t0", program)).contains("open v2");
+    assertThat(ann.rowsAt("t0", program)).contains("open v1");
   }
 
   @Test
   void aTableWhoseWaitsAreOverIsNotEvaluated() {
     ann.putRegion("south", 10 * HOUR);
 
-    assertThat(ann.deploy("p", LOST, StartPoint.at(30 * HOUR)).startPoint().scope().predecessors())
-        .isEmpty();
+    assertThat(ann.deploy("p", LOST, StartPoint.at(30 * HOUR)).earlierRuns()).isEmpty();
   }
 
   @Test
@@ -157,7 +159,7 @@ class StartAfterTableTest {
     ann.putRegion("south", 10 * HOUR);
     var start = new StartPoint(30 * HOUR, OptionalLong.of(11 * HOUR));
 
-    assertThat(ann.deploy("p", MISSING, start).startPoint().scope().predecessors()).isEmpty();
+    assertThat(ann.deploy("p", MISSING, start).earlierRuns()).isEmpty();
   }
 
   @Test
@@ -189,11 +191,10 @@ class StartAfterTableTest {
     assertThat(ann.replace(program, LOST.replace("20h", "2h"), 100 * HOUR))
         .isEqualTo(done(100 * HOUR, "p"));
     close(130);
-    assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "only just open v2");
+    assertThat(ann.rowsAt("t0", program)).containsExactly("expired v1", "only just open v1");
   }
 
   @Test
-  @KnownBug("a table for a reader with a fixed date")
   void aRuleAboutAFixedDateThatHasExpiredBarsNoTable() {
     String fixedDate = "o(d) :- region(d, _), !{ scan{depot: d, at: u}, 1h <= u, u <= 5h }.";
     ann.deploy("p", LOST + fixedDate);
@@ -207,23 +208,6 @@ class StartAfterTableTest {
         .isEqualTo(done(100 * HOUR, "p"));
   }
 
-  /** An earlier build's plan has the table at the start, and none from before it. */
-  @Test
-  @KnownBug("the rows of an earlier build's plan")
-  void theyComeToAProgramThatAnEarlierBuildPlanned() {
-    Deployment program = startAfterAShorterTable();
-    StartPoint planned = program.startPoint();
-    var alone = new StartPoint(planned.start(), planned.since(), planned.scope().after(List.of()));
-    fleet.catalog.apply(
-        new Change.ResumeProgram(
-            program.id(), 1, CompiledProgram.compile(program, fleet.genesis(), alone)));
-    close(100);
-
-    assertThat(parcelsOf(program))
-        .as("the rows of an earlier build's plan")
-        .containsExactlyInAnyOrder("open", "open for long", "own");
-  }
-
   private Deployment startAfterAShorterTable() {
     ann.putRegion("ten  hours", HOUR);
     ann.putRegion("2h", 20 * HOUR);
@@ -232,10 +216,10 @@ class StartAfterTableTest {
   }
 
   private void scanAroundTheTable() {
-    fleet.scan("handed over before the start", "d000", 12 * HOUR, "arrive");
+    fleet.scan("decided before the start", "d000", 12 * HOUR, "arrive");
     fleet.scan("open", "d000", 15 * HOUR, "arrive");
     fleet.scan("open for long", "d000", 18 * HOUR, "arrive");
-    fleet.scan("the new table's before the start", "d000", 19 * HOUR, "arrive");
+    fleet.scan("open for longest", "d000", 19 * HOUR, "arrive");
     fleet.scan("own", "d000", 21 * HOUR, "arrive");
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
@@ -29,9 +28,14 @@ class UnsafePlansTest {
 
   @Test
   void ifItsFactsHaveExpiredItIsSuspendedAndSaysWhy() {
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
     Deployment program = deploy(LONE.formatted("", FOR_EVER), LONE.formatted("", "1h"));
-    expireFacts();
-    restartTallies();
+    fleet.close(9 * HOUR, "d000", "d001");
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(8 * HOUR, HOUR));
+
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    fleet.world.run(30_000);
     arriveAndDepartInTime();
 
     assertThat(fleet.answers("t0", program)).as("the false answers").isEmpty();
@@ -39,36 +43,21 @@ class UnsafePlansTest {
     assertThat(fleet.tally("t0").node().suspended(ann.now("p")))
         .get()
         .asString()
-        .contains("too short");
+        .contains("another version of Tallymark planned it");
   }
 
   @Test
-  void elseItWaitsForTheLastUpgradeAndGoesOnRightly() {
+  void elseItGetsANewPlanAndGoesOnRightly() {
     Deployment program = deploy(LONE.formatted("", AT_MOST_A_DAY), LONE.formatted("", "1h"));
-    Runnable upgrade =
-        fleet.world.network().lose(it -> it.topic() == Topic.REVISIONS && it.to().equals("d001-b"));
+
     restartTallies();
     arriveAndDepartInTime();
     assertThat(fleet.answers("t0", program)).as("the false answers").isEmpty();
 
-    upgrade.run();
     fleet.scan("B", "d000", 31 * HOUR, "arrive");
     fleet.close(60 * HOUR, "d000", "d001");
     fleet.world.run(30_000);
     assertThat(fleet.answers("t0", program)).containsExactly(List.of("B", 31 * HOUR));
-  }
-
-  @Test
-  void aPlanThatOnlyDiffersRunsOn() {
-    Deployment program =
-        deploy(LONE.formatted("", FOR_EVER), LONE.formatted("p != \"\",", FOR_EVER));
-    expireFacts();
-    restartTallies();
-    fleet.scan("B", "d000", 10 * HOUR, "arrive");
-    fleet.close(30 * HOUR, "d000", "d001");
-    fleet.settle();
-
-    assertThat(fleet.answers("t0", program)).containsExactly(List.of("B", 10 * HOUR));
   }
 
   /** No comparison is made, so not even a plan with other waits can be taken for an old one. */

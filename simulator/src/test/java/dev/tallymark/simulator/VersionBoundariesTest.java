@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No answer falls between two versions of a program. */
@@ -106,7 +107,42 @@ class VersionBoundariesTest {
     fleet.close(100 * HOUR, "d000", "d001");
 
     assertThat(rowsAt("t0", program))
-        .containsExactlyInAnyOrder("early v1", "between v2", "late v2");
+        .containsExactlyInAnyOrder("early v1", "between v1", "late v2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 12", "12, 24"})
+  void eachParcelGetsOneAlertThoughItsRowShowsTheDeadline(int before, int after) {
+    String rules =
+        """
+        .decl o(parcel: symbol, deadline: time) .output o
+        o(p, x) :- scan{parcel: p, at: t}, x = t + %dh, !{ scan{parcel: p, at: u}, t < u, u <= x }.
+        """;
+    Deployment program = deploy(rules.formatted(before));
+    var expected = new ArrayList<String>();
+    for (int hour = 1; hour < 30; hour++) {
+      fleet.scan("P" + hour, "d000", hour * HOUR, "arrive");
+      expected.add("P" + hour + (hour <= 18 ? " v1" : " v2"));
+    }
+    fleet.close(30 * HOUR, "d000", "d001");
+    replace(rules.formatted(after), 30 * HOUR);
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(now().history().getLast().dividedAt()).containsEntry("o", 18 * HOUR);
+    assertThat(rowsAt("t0", program)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void anOldVersionThatGoesOnTakesNoNewCandidate() {
+    String lost = "o(p, t) :- scan{parcel: p, at: t, status: \"lost\"}.";
+    Deployment program = deploy(missing(24, true) + lost);
+    replace(missing(24, true), 30 * HOUR);
+    fleet.scan("open", "d000", 29 * HOUR, "arrive");
+    fleet.scan("lost before", "d000", 30 * HOUR, "lost");
+    fleet.scan("lost after", "d000", 30 * HOUR + 1, "lost");
+    fleet.close(100 * HOUR, "d000", "d001");
+
+    assertThat(rowsAt("t0", program)).containsExactlyInAnyOrder("open v1", "lost before v1");
   }
 
   /** The new rules wait for every depot, so the old ones have the row first. */
@@ -115,7 +151,7 @@ class VersionBoundariesTest {
     Deployment program =
         deploy(missing(24, true).replace("parcel: p, at:", "parcel: p, depot: d, at:"));
     replace(missing(12, true), 30 * HOUR);
-    fleet.scan("handed over", "d000", 10 * HOUR, "arrive");
+    fleet.scan("old", "d000", 10 * HOUR, "arrive");
     fleet.scan("own", "d000", 20 * HOUR, "arrive");
     fleet.close(100 * HOUR, "d000");
     fleet.settle();
@@ -136,7 +172,7 @@ class VersionBoundariesTest {
     replace(missing(13, true), 31 * HOUR);
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactly("A v3");
+    assertThat(rowsAt("t0", program)).containsExactly("A v1");
   }
 
   @Test
@@ -144,7 +180,7 @@ class VersionBoundariesTest {
     deploy(missing(12, true));
     replace(missing(24, true), 30 * HOUR);
 
-    assertThat(now().startPoint().scope().predecessors()).isEmpty();
+    assertThat(now().earlierRuns()).map(run -> run.tenure().until()).containsExactly(30 * HOUR);
   }
 
   @Test
@@ -162,7 +198,7 @@ class VersionBoundariesTest {
     putRegion("2h", 20 * HOUR);
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactly("A v3");
+    assertThat(rowsAt("t0", program)).containsExactly("A v2");
   }
 
   @Test
@@ -212,8 +248,7 @@ class VersionBoundariesTest {
   }
 
   @Test
-  @KnownBug("the row that both versions derive")
-  void aRowWithNoTimeThatTheOldRulesDeriveFromALaterFactIsHandedOver() {
+  void aRowThatEachVersionDerivesOnlyFromTheOthersFactsIsNoAnswer() {
     String head = ".decl o(parcel: symbol) .output o ";
     Deployment program = deploy(head + "o(p) :- scan{parcel: p, status: \"depart\"}.");
     replace(head + "o(p) :- scan{parcel: p, status: \"arrive\"}.", 1000);
@@ -221,7 +256,7 @@ class VersionBoundariesTest {
     fleet.scan("A", "d000", 1500, "depart");
     fleet.close(9000, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).as("the row that both versions derive").hasSize(1);
+    assertThat(rowsAt("t0", program)).isEmpty();
   }
 
   private static String missing(int hours, boolean rowHasATime) {

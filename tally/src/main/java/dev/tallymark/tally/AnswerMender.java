@@ -91,7 +91,8 @@ final class AnswerMender {
     Map<Long, Long> progress = summary.progress();
     return answers.inbox().isHelpedBy(places)
         || withGaps.stream()
-            .anyMatch(one -> progress.getOrDefault(one.origin(), Time.NEVER) >= one.resumedFrom());
+            .anyMatch(
+                one -> progress.getOrDefault(one.origin(), Time.NEVER) >= answers.endOfGap(one));
   }
 
   /** Answers that no node has any more are derived again, if their facts are still there. */

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Puts together the held rows of the versions of a program that still owe answers. */
 final class HeldVersions {
   /** Each is a preview at every shard. With more, the reply says that it is incomplete. */
-  private static final int MAX_RUNS = 4;
+  private static final int MAX_RUNS = 16;
 
   private HeldVersions() {}
 

@@ -9,9 +9,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.QuestionName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -94,36 +92,9 @@ final class Plans {
     }
   }
 
-  /**
-   * For the version that the node starts with. {@link #follow} does this for all later ones, except
-   * that only here is {@code outdated} told of the runs that an earlier build may have planned
-   * wrongly.
-   */
-  void replanWhereNeeded(Fleet fleet, OutdatedPlans outdated) {
-    compiler.after(
-        0,
-        () -> {
-          compile(fleet, _ -> {});
-          node.after(0, () -> findOutdated(fleet.restartable().toList(), outdated));
-        });
-  }
-
-  /** On a thread of its own, since one run can take many seconds and new plans must not wait. */
-  private void findOutdated(List<Deployment> runs, OutdatedPlans outdated) {
-    if (runs.isEmpty()) {
-      return;
-    }
-    Clock thread = host.threads().start("old-plans", Lane.BACKGROUND).clock();
-    for (Deployment run : runs) {
-      thread.after(
-          0,
-          () -> {
-            if (!QuestionName.isQuestion(run.name()) && CompiledProgram.isOutdated(run, genesis)) {
-              boolean unsafe = CompiledProgram.isUnsafe(run, genesis);
-              node.after(0, () -> outdated.add(run, unsafe));
-            }
-          });
-    }
+  /** For the version that the node starts with. {@link #follow} does this for all later ones. */
+  void replanWhereNeeded(Fleet fleet) {
+    compiler.after(0, () -> compile(fleet, _ -> {}));
   }
 
   /** On the node's thread. Nobody waits for this: whoever needs a plan first compiles it. */

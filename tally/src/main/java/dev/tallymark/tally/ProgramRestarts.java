@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /**
  * Starts a program again from the progress that the tally nodes have saved, where the fleet needs
@@ -60,11 +59,7 @@ final class ProgramRestarts {
 
   /** For a program whose plan this node cannot run, and whose first facts have expired. */
   void replan(Deployment program) {
-    replan(program, _ -> true, () -> {});
-  }
 
-  /** The same for one whose plan should not run any longer, if the new one could run. */
-  void replan(Deployment program, Predicate<CompiledProgram> couldRun, Runnable whenRefused) {
     attempt(
         program,
         (progress, done) ->
@@ -74,10 +69,10 @@ final class ProgramRestarts {
                 compiled ->
                     propose(
                         program,
-                        compiled.filter(couldRun),
+                        compiled,
                         plan -> Optional.of(new Change.ReplanProgram(program.id(), plan)),
                         done)),
-        whenRefused);
+        () -> {});
   }
 
   /**

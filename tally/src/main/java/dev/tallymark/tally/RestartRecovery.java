@@ -347,8 +347,10 @@ final class RestartRecovery {
     }
   }
 
-  /** Each version reads its own streams, and progress enters one only at the end of the last. */
+  /** Each version reads its own streams, and holds progress back from its beginning to its end. */
   private long target(Deployment program, Cut closes) {
+    long least = Time.FOR_EVER;
+    long first = program.versionRuns().getFirst().id();
     for (Deployment run : program.versionRuns()) {
       Planned planned = plans.apply(run);
       long through = planned.plan().ticks() ? closes.ticksKnownThrough() : Time.FOR_EVER;
@@ -358,10 +360,11 @@ final class RestartRecovery {
         }
       }
       if (through < run.tenure().until()) {
-        return through;
+        least =
+            Math.min(least, run.id() == first ? through : Math.max(through, run.tenure().from()));
       }
     }
-    return Time.FOR_EVER;
+    return least;
   }
 
   private static boolean hasCloseForEver(Cut closes) {

@@ -32,6 +32,7 @@ import dev.tallymark.tally.disclose.DisclosureResult;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.question.Questions;
+import dev.tallymark.tally.replace.EndlessRuns;
 import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.SwitchedOffSites;
@@ -89,6 +90,7 @@ public final class TallyNode implements Tally {
   private final SiteReports sites;
   private final Lookout lookout;
   private final Questions questions;
+  private final EndlessRuns endlessRuns;
   private final RestartRecovery recovery;
   private final Witnesses witnesses;
   private final LostAdditions lostAdditions;
@@ -205,10 +207,9 @@ public final class TallyNode implements Tally {
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     questions = new Questions(host, genesis, catalog, answers, this::checkTwin);
-    plans.replanWhereNeeded(
-        catalog.current(),
-        new OutdatedPlans(
-            host.clock(), genesis, catalog, witnesses, restarts, this::stopEverywhere));
+    endlessRuns = new EndlessRuns(host, genesis, catalog, answers, questions);
+    endlessRuns.follow();
+    plans.replanWhereNeeded(catalog.current());
     askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);
@@ -474,6 +475,7 @@ public final class TallyNode implements Tally {
     answers.follow(fleet);
     recovery.follow(fleet);
     replacements.follow(fleet);
+    endlessRuns.follow();
     restarts.follow(fleet);
     plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
   }

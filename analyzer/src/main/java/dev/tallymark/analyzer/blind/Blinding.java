@@ -193,7 +193,7 @@ public final class Blinding {
     return with(program, names, PushValueTests.apply(split(rules, names, MOST_ROUNDS), names));
   }
 
-  /** The limits grow with the rules here, since a run may have any number of predecessors. */
+  /** The limits grow with the rules here, since the guards of a run copy them. */
   private static Program rewrittenFurther(Program program) {
     var names = new Namespace(program);
     List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();

@@ -78,8 +78,8 @@ final class PushValueTests {
   }
 
   /**
-   * Guards and predecessors repeat a program's relations, and each repeat needs copies of its own.
-   * So here the limit is for each relation, unless one of them reaches it.
+   * Guards repeat a program's relations, and each repeat needs copies of its own. So here the limit
+   * is for each relation, unless one of them reaches it.
    */
   static List<Rule> applyToRun(List<Rule> rules, Namespace names) {
     var pass = new PushValueTests(rules, names, Integer.MAX_VALUE);

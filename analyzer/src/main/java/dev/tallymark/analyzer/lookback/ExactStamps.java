@@ -54,20 +54,7 @@ public final class ExactStamps {
     return requireNonNull(known.get(name));
   }
 
-  /**
-   * Whether no derivation of an output's row is stamped earlier than some derivation of it in the
-   * other program can be.
-   */
-  boolean isNeverEarlier(String output, ExactStamps other) {
-    return needs.timeless(output)
-        || needs.dependencies().rules(output).stream().allMatch(rule -> reachesBound(rule, other));
-  }
-
   private boolean reachesBound(Rule rule) {
-    return reachesBound(rule, this);
-  }
-
-  private boolean reachesBound(Rule rule, ExactStamps bounding) {
     var body = new ArrayList<>(rule.body());
     var row = new ArrayList<Term>();
     for (Term argument : rule.head().arguments()) {
@@ -76,7 +63,7 @@ public final class ExactStamps {
       body.add(Literals.equal(column, argument));
     }
     List<Term> reached = timesReachedBy(rule);
-    return bounding.settling(new Literal.Atom(rule.head().relation(), row, Span.NOWHERE)).stream()
+    return settling(new Literal.Atom(rule.head().relation(), row, Span.NOWHERE)).stream()
         .allMatch(
             wait ->
                 wait.through().stream()

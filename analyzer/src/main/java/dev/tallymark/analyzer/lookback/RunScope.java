@@ -6,6 +6,7 @@ import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -21,17 +22,15 @@ import java.util.stream.Stream;
  *     the table that the run reads in its place
  * @param outputs the order of the outputs, if it is not that of the source. Answers are stored by
  *     the position of their output, so all versions of a program must have one order.
- * @param predecessors the versions from which it {@linkplain Handover takes over} rows, latest
- *     first
- * @param earlierTables those under which such a row may have been final before the start. There are
- *     none without a predecessor.
+ * @param stretches the derivations that the run gives of some outputs. Of the others it gives all.
+ * @param embedded present only for a stored plan that also evaluates earlier versions
  */
 public record RunScope(
     long until,
     SortedMap<String, String> tables,
     List<String> outputs,
-    List<Predecessor> predecessors,
-    List<EarlierTables> earlierTables) {
+    SortedMap<String, Stretch> stretches,
+    Optional<EmbeddedVersions> embedded) {
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
@@ -39,15 +38,15 @@ public record RunScope(
   private static final Pattern TABLE = Pattern.compile("([^@]+)@[0-9a-f]{16}");
 
   public RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
-    this(until, tables, outputs, List.of());
+    this(until, tables, outputs, Collections.emptySortedMap());
   }
 
   public RunScope(
       long until,
       SortedMap<String, String> tables,
       List<String> outputs,
-      List<Predecessor> predecessors) {
-    this(until, tables, outputs, predecessors, List.of());
+      SortedMap<String, Stretch> stretches) {
+    this(until, tables, outputs, stretches, Optional.empty());
   }
 
   /** The name under which plans read one table of a static relation. */
@@ -56,8 +55,8 @@ public record RunScope(
   }
 
   /**
-   * The name under which a plan reads a founding table, if an output that copies a later table has
-   * taken the relation's own. No scope lists it.
+   * The name under which {@link EmbeddedVersions} read a founding table, if an output that copies a
+   * later table has taken the relation's own. No scope lists it.
    */
   public static String foundingTable(String relation) {
     return tableName(relation, 0);
@@ -80,26 +79,19 @@ public record RunScope(
   }
 
   public RunScope endingAt(long time) {
-    return new RunScope(time, tables, outputs, predecessors, earlierTables);
+    return new RunScope(time, tables, outputs, stretches, embedded);
   }
 
-  public RunScope after(List<Predecessor> earlier) {
+  /** For a run that goes on from this progress. */
+  public RunScope after(long progress) {
     return new RunScope(
-        until, tables, outputs, earlier, earlier.isEmpty() ? List.of() : earlierTables);
+        until, tables, outputs, stretches, embedded.filter(old -> progress < old.settledBy()));
   }
 
-  public RunScope comparedWith(List<EarlierTables> others) {
-    return new RunScope(until, tables, outputs, predecessors, others).after(predecessors);
-  }
-
-  /** The names of the later tables that the run reads, for itself or for a predecessor. */
+  /** The names of the later tables that the run reads. */
   public List<String> allTables() {
-    return Stream.of(
-            Stream.of(tables),
-            predecessors.stream().map(Predecessor::tables),
-            earlierTables.stream().map(EarlierTables::tables))
-        .flatMap(some -> some)
-        .flatMap(some -> some.values().stream())
+    return Stream.concat(
+            tables.values().stream(), embedded.stream().flatMap(old -> old.tables().stream()))
         .distinct()
         .toList();
   }

@@ -8,7 +8,6 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Rewrites a checked program to read the tables of a {@link RunScope}, and to have its outputs. */
@@ -56,22 +54,6 @@ public final class ScopedProgram {
             .sorted(Comparator.comparingInt(scope.outputs()::indexOf))
             .toList(),
         program.directives());
-  }
-
-  /**
-   * The rules of a predecessor, to be evaluated beside a later version's. In those, the name of a
-   * static relation that is an output stands for its later table.
-   */
-  public static Program before(Program later, Program program, Predecessor predecessor) {
-    var tables = new TreeMap<>(predecessor.tables());
-    for (String output : later.outputs()) {
-      if (later.relation(output).kind() instanceof Relation.Derived
-          && program.relations().get(output) instanceof Relation relation
-          && relation.kind() instanceof Relation.Static) {
-        tables.putIfAbsent(output, RunScope.foundingTable(output));
-      }
-    }
-    return of(program, new RunScope(Time.FOR_EVER, tables, List.of()));
   }
 
   /** The static relations that its outputs depend on. */

@@ -95,7 +95,8 @@ final class StampTests {
     return new Term.Call(Functor.MAX, halves, Type.TIME);
   }
 
-  private static Term least(List<Term> times) {
+  /** The time of a wait. */
+  static Term least(List<Term> times) {
     Term least =
         times.stream()
             .reduce((a, b) -> new Term.Call(Functor.MIN, List.of(a, b), Type.TIME))

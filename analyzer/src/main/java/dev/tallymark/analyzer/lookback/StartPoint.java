@@ -2,10 +2,13 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import dev.tallymark.seal.Time;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collections;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Where a program begins, as its author asked.
@@ -18,10 +21,11 @@ import java.util.OptionalLong;
 public record StartPoint(long start, OptionalLong since, RunScope scope) {
   private static final int HAS_SINCE = 1;
   private static final int HAS_SCOPE = 2;
-  private static final int HAS_PREDECESSORS = 4;
-  private static final int HAS_SETTLING_TIMES = 8;
-  private static final int HAS_TAKEOVER_TIMES = 16;
-  private static final int HAS_EARLIER_TABLES = 32;
+  private static final int HAS_FORMAT_3_VERSIONS = 4;
+  private static final int HAS_TAGGED_FIELDS = 64;
+
+  private static final int STRETCHES_TAG = 1;
+  private static final int EMBEDDED_TAG = 2;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -37,21 +41,6 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
   /** All answers, on the facts from that time on. */
   public static StartPoint hidingBefore(long since) {
     return new StartPoint(Time.NEVER, OptionalLong.of(since));
-  }
-
-  /**
-   * For a run of a version whose answers begin at this time, which may be before the run's. If its
-   * predecessors name an earlier time, that of a table before the program's start, they keep it.
-   */
-  public StartPoint ofVersionFrom(long first) {
-    long time = first < start ? first : Time.FOR_EVER;
-    return new StartPoint(
-        start,
-        since,
-        scope.after(
-            scope.predecessors().stream()
-                .map(one -> one.takenOverAt(Math.min(time, one.takenOverAt())))
-                .toList()));
   }
 
   /** The least clock of a fact in the program's model. */
@@ -71,34 +60,21 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
 
   public void write(Out out) {
     boolean scoped = !scope.equals(RunScope.WHOLE);
-    boolean takesOver = !scope.predecessors().isEmpty();
-    boolean settle = scope.predecessors().stream().anyMatch(it -> it.settledBy() != Time.FOR_EVER);
-    boolean goesOn =
-        scope.predecessors().stream().anyMatch(it -> it.takenOverAt() != Time.FOR_EVER);
-    boolean compares = !scope.earlierTables().isEmpty();
+    boolean tagged = !scope.stretches().isEmpty() || scope.embedded().isPresent();
     out.signed(start)
         .octet(
             (since.isPresent() ? HAS_SINCE : 0)
                 | (scoped ? HAS_SCOPE : 0)
-                | (takesOver ? HAS_PREDECESSORS : 0)
-                | (settle ? HAS_SETTLING_TIMES : 0)
-                | (goesOn ? HAS_TAKEOVER_TIMES : 0)
-                | (compares ? HAS_EARLIER_TABLES : 0));
+                | (tagged ? HAS_TAGGED_FIELDS : 0));
     since.ifPresent(out::signed);
     if (scoped) {
       scope.write(out);
     }
-    if (takesOver) {
-      out.list(scope.predecessors(), Predecessor::write);
-    }
-    if (settle) {
-      scope.predecessors().forEach(one -> out.signed(one.settledBy()));
-    }
-    if (goesOn) {
-      scope.predecessors().forEach(one -> out.signed(one.takenOverAt()));
-    }
-    if (compares) {
-      out.list(scope.earlierTables(), EarlierTables::write);
+    if (tagged) {
+      new TaggedFields()
+          .put(STRETCHES_TAG, scope.stretches(), StartPoint::writeStretches)
+          .putIfPresent(EMBEDDED_TAG, scope.embedded(), EmbeddedVersions::write)
+          .write(out);
     }
   }
 
@@ -108,19 +84,30 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     OptionalLong since =
         (parts & HAS_SINCE) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed());
     RunScope scope = (parts & HAS_SCOPE) == 0 ? RunScope.WHOLE : RunScope.read(in);
-    var predecessors = new ArrayList<Predecessor>();
-    if ((parts & HAS_PREDECESSORS) != 0) {
-      predecessors.addAll(in.list(Predecessor::read));
-    }
-    if ((parts & HAS_SETTLING_TIMES) != 0) {
-      predecessors.replaceAll(one -> one.settledBy(in.signed()));
-    }
-    if ((parts & HAS_TAKEOVER_TIMES) != 0) {
-      predecessors.replaceAll(one -> one.takenOverAt(in.signed()));
-    }
-    List<EarlierTables> earlier =
-        (parts & HAS_EARLIER_TABLES) == 0 ? List.of() : List.copyOf(in.list(EarlierTables::read));
+    TaggedFields fields =
+        (parts & HAS_TAGGED_FIELDS) == 0 ? new TaggedFields() : TaggedFields.read(in);
     return new StartPoint(
-        start, since, scope.after(List.copyOf(predecessors)).comparedWith(earlier));
+        start,
+        since,
+        new RunScope(
+            scope.until(),
+            scope.tables(),
+            scope.outputs(),
+            fields.get(STRETCHES_TAG, StartPoint::readStretches).orElse(scope.stretches()),
+            (parts & HAS_FORMAT_3_VERSIONS) == 0
+                ? fields.get(EMBEDDED_TAG, EmbeddedVersions::read)
+                : Optional.of(EmbeddedVersions.readFormat3(in, parts))));
+  }
+
+  private static void writeStretches(SortedMap<String, Stretch> stretches, Out out) {
+    out.list(stretches.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
+  }
+
+  private static SortedMap<String, Stretch> readStretches(In in) {
+    var stretches = new TreeMap<String, Stretch>();
+    for (int left = in.index(); left > 0; left--) {
+      stretches.put(in.text(), Stretch.read(in));
+    }
+    return Collections.unmodifiableSortedMap(stretches);
   }
 }

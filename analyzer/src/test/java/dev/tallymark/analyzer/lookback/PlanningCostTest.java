@@ -9,8 +9,6 @@ import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.seal.Time;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -46,7 +44,7 @@ class PlanningCostTest {
       """;
 
   @Test
-  void aHandoverDoesWithoutGuardsThatUseUpTheBudget() {
+  void aVersionBetweenTwoTablesFitsItsBudget() {
     var schema =
         new Source(
             "schema.dl",
@@ -65,21 +63,13 @@ class PlanningCostTest {
               b{k: k, t: t2, v: 3}, t2 < t,
               a{k: k, d: "d000", t: t3, v: v3, s: s3}, s3 != "z", t < t3, t3 <= t + v * 3000.
             """);
-    var earlier = new ArrayList<EarlierTables>();
-    var predecessors = new ArrayList<Predecessor>();
-    for (int table = 0; table < 3; table++) {
-      var tables = new TreeMap<>(Map.of("lim", "lim@%016x".formatted(table)));
-      long until = 30_000 + table * 3_000;
-      earlier.add(new EarlierTables(tables, table == 0 ? Time.NEVER : until - 3_000, until));
-      predecessors.add(new Predecessor("", 0, tables, until));
-    }
-    var plain =
+    var scope =
         new RunScope(
-            Time.FOR_EVER,
+            60_000,
             new TreeMap<>(Map.of("lim", "lim@%016x".formatted(3))),
             List.of(),
-            predecessors);
-    var start = new StartPoint(37_000, OptionalLong.empty(), plain.comparedWith(earlier));
+            new TreeMap<>(Map.of("o", new Stretch(33_000, 36_000, false, 36_000))));
+    var start = new StartPoint(37_000, OptionalLong.empty(), scope);
     Schema checked = Language.schema(schema).orElseThrow();
 
     Result<Compiler.Compiled> planned =

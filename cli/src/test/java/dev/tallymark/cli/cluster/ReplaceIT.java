@@ -41,6 +41,7 @@ class ReplaceIT {
         tally.insist("PUT", MISSING + "?replace=true&start=5", quick).is(409);
         JsonNode replaced = tally.insist("PUT", MISSING + "?replace=true", quick).is(200).json();
         assertThat(replaced.get("start").longValue()).isEqualTo(26 * HOUR);
+        assertThat(replaced.at("/divided_at/missing").longValue()).isEqualTo(24 * HOUR);
         assertThat(
                 tally
                     .insist("PUT", MISSING + "?replace=true", quick)
@@ -58,9 +59,9 @@ class ReplaceIT {
         send(cluster, "C", 27 * HOUR);
         send(cluster, "D", 29 * HOUR);
         cluster.closeAll(40 * HOUR);
-        // Both versions derive B, the first after the replacement and the second before it.
+        // The new rules would take B for past, so the old ones decide it.
         assertThat(rows(missing, "depot"))
-            .containsExactly("A d000 1", "B d000 2", "C d000 2", "D d000 2");
+            .containsExactly("A d000 1", "B d000 1", "C d000 2", "D d000 2");
         assertThat(rows(placed, "region"))
             .containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
         tally.get("/v1/seals/" + missing.answers().getFirst().at("/seal/id").asString()).is(200);
@@ -104,7 +105,7 @@ class ReplaceIT {
       try (Subscriber scans = tally.subscribe("scans")) {
         assertThat(scans.through(50 * HOUR).answers())
             .map(one -> one.at("/row/n").intValue() + " from version " + one.get("version"))
-            .containsExactly("1 from version 3");
+            .containsExactly("1 from version 2");
       }
 
       tally.insist("PUT", path + "?handover=false", count.formatted("1h")).is(400);
@@ -155,8 +156,7 @@ class ReplaceIT {
   }
 
   @Test
-  void aVersionIsRestoredUnderALaterSchemaOnlyIfItMeansTheSameThere(@TempDir Path temp)
-      throws Exception {
+  void aVersionIsRestoredWhileRulesOfALaterSchemaStillWait(@TempDir Path temp) throws Exception {
     String quiet =
         """
         .decl quiet(parcel: symbol, at: time) .output quiet
@@ -179,12 +179,12 @@ class ReplaceIT {
       }
       String restore = "/v1/programs/%s/versions/1/restore?start=" + 20 * HOUR;
       tally.insist("POST", restore.formatted("plain"), "").is(200);
-      tally.insist("POST", restore.formatted("counts"), "").is(422);
+      tally.insist("POST", restore.formatted("counts"), "").is(200);
       send(cluster, "A", 10 * HOUR);
       cluster.closeAll(40 * HOUR);
 
       try (Subscriber plain = tally.subscribe("plain")) {
-        assertThat(rows(plain, "parcel")).containsExactly("A A 3");
+        assertThat(rows(plain, "parcel")).containsExactly("A A 2");
       }
     }
   }

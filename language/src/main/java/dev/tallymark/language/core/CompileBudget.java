@@ -45,7 +45,6 @@ public final class CompileBudget {
   private final Runnable poll;
   private long spent;
   private long nextPoll = STEPS_PER_POLL;
-  private boolean wasGivenBack;
 
   /** {@code poll} is called about once a millisecond, and cancels the work by throwing. */
   public CompileBudget(long steps, Runnable poll) {
@@ -69,29 +68,6 @@ public final class CompileBudget {
     } catch (Exhausted _) {
       return Optional.empty();
     }
-  }
-
-  /**
-   * For work that the caller has a plainer form of. Empty if it uses up this thread's budget, which
-   * then gets its steps back, and tries no further work of this kind. So all the work takes twice
-   * the budget at most. A budget below the usual one is only a first try, and is not given back.
-   */
-  public static <T> Optional<T> tentatively(Supplier<T> work) {
-    if (!CURRENT.isBound() || CURRENT.get().steps < STEPS) {
-      return Optional.of(work.get());
-    }
-    CompileBudget budget = CURRENT.get();
-    if (budget.wasGivenBack) {
-      return Optional.empty();
-    }
-    long before = budget.spent;
-    Optional<T> done = budget.attempt(work);
-    if (done.isEmpty()) {
-      budget.spent = before;
-      budget.nextPoll = before + STEPS_PER_POLL;
-      budget.wasGivenBack = true;
-    }
-    return done;
   }
 
   private static Diagnostic tooComplex(Source source) {

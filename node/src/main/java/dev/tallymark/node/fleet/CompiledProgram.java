@@ -27,18 +27,16 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Before it is compressed. The largest of the examples takes about a hundredth of this. */
   private static final int MAX_PLAN_BYTES = 2 << 20;
 
-  /** The guards of a start or an end, and each predecessor, may cost so many times a draft. */
-  private static final int DRAFTS_A_PART = 8;
-
-  private static final int MAX_DRAFTS = 40;
+  /**
+   * The guards of a start or an end may cost several times a draft, and so may those of a stretch.
+   */
+  public static final long STEPS_FOR_A_VERSION = 8L * CompileBudget.STEPS;
 
   /** The compiler's budget for a run of a program whose draft was accepted. */
   public static long stepsFor(StartPoint startPoint) {
-    int parts = 1 + startPoint.scope().predecessors().size();
-    return CompileBudget.STEPS
-        * (startPoint.equals(StartPoint.BEGINNING)
-            ? 1
-            : Math.min(DRAFTS_A_PART * parts, MAX_DRAFTS));
+    return startPoint.equals(StartPoint.BEGINNING)
+        ? CompileBudget.STEPS
+        : STEPS_FOR_A_VERSION * (startPoint.scope().stretches().isEmpty() ? 1 : 3);
   }
 
   /** Refuses a plan that the nodes could not read back. */
@@ -66,32 +64,10 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
   }
 
-  /** For a version that may have predecessors, under other revisions of the schema. */
-  public static Result<CompiledProgram> compile(
-      Genesis genesis, int revision, Layout.Fleet layout, Source source, StartPoint startPoint) {
-    return Compiler.compile(
-            genesis.atRevision(revision).schema(),
-            source,
-            layout,
-            startPoint,
-            old -> genesis.atRevision(old).schema())
-        .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
-  }
-
   /** This build's plan for a deployed program and a start point, unless its compiler refuses. */
   public static Optional<CompiledProgram> compile(
       Deployment program, Genesis genesis, StartPoint startPoint) {
     return new PlanLoader(program, genesis).compile(startPoint).value();
-  }
-
-  /** Whether a run has the plan of an earlier build, which may give wrong answers or miss some. */
-  public static boolean isOutdated(Deployment run, Genesis genesis) {
-    return new PlanLoader(run, genesis).isOutdated();
-  }
-
-  /** Whether such a plan may give false answers, or omit some that were not final at its start. */
-  public static boolean isUnsafe(Deployment run, Genesis genesis) {
-    return new PlanLoader(run, genesis).isUnsafe();
   }
 
   /** For tests: the same plan, as an earlier build would have stored it. */

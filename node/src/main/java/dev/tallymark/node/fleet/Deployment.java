@@ -73,10 +73,9 @@ public record Deployment(
     long covered = Math.min(Math.min(progress, tenure().until()), LookBack.LAST_CLOCK);
     long first = Math.max(asked.start(), tenure().from());
     return new StartPoint(
-            Math.max(first, covered),
-            asked.since(),
-            startPoint().scope().endingAt(tenure().until()))
-        .ofVersionFrom(first);
+        Math.max(first, covered),
+        asked.since(),
+        startPoint().scope().endingAt(tenure().until()).after(covered));
   }
 
   public Tenure tenure() {
@@ -106,11 +105,6 @@ public record Deployment(
                 author,
                 0))
         : options.versions().withSources(source);
-  }
-
-  /** The latest revision of the schema that any of its versions sees. */
-  public int latestSchemaRevision() {
-    return history().stream().mapToInt(ProgramVersion::schemaRevision).max().orElseThrow();
   }
 
   /** False only if no version of it reads this static relation. */

@@ -1,8 +1,6 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.lookback.EarlierPlanners;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
@@ -13,15 +11,12 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,9 +47,16 @@ final class PlanLoader {
     }
     Optional<StoredPlan> stored = program.options().plan();
     Optional<Plan> plan = stored.flatMap(one -> one.decode(genesis.schema()));
-    if (plan.isPresent()) {
+    if (plan.isPresent() && stored.orElseThrow().isTrusted()) {
       return runnable(plan.get(), program.outline().get());
     }
+    Planned anew = plannedAgain();
+    // Its twins may still hold answers of the old plan, which must not block their lane.
+    return plan.map(old -> anew.knowing(runnable(old, program.outline().get()).outputsBySend()))
+        .orElse(anew);
+  }
+
+  private Planned plannedAgain() {
     Result<CompiledProgram> again = compile(program.startPoint());
     if (again.value().isEmpty()) {
       return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty());
@@ -66,13 +68,16 @@ final class PlanLoader {
         .map(CompiledProgram::plan)
         .filter(this::isStored)
         .or(this::storedPlanByLastValues)
-        .map(own -> runnable(own.decode(genesis.schema()).orElseThrow(), program.outline().get()))
+        .map(
+            own ->
+                runnable(
+                    own.decode(genesis.schema()).orElseThrow(), program.outline().orElseThrow()))
         .orElseGet(() -> unusable(Planned.Unusable.OTHER_VERSION, again.value()));
   }
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    return compile(program.startPoint(), layout, RangeEnds.AT_LAST_VALUE_AS_BEFORE)
+    return compile(program.startPoint(), RangeEnds.AT_LAST_VALUE_AS_BEFORE)
         .value()
         .map(CompiledProgram::plan)
         .filter(this::isStored);
@@ -89,93 +94,20 @@ final class PlanLoader {
   }
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
-    return compile(startPoint, layout);
+    return compile(startPoint, ProgramRangeEnds.of(program, allRevisions));
   }
 
-  private Result<CompiledProgram> compile(StartPoint startPoint, Layout.Fleet placed) {
-    return compile(startPoint, placed, ProgramRangeEnds.of(program, allRevisions));
-  }
-
-  private Result<CompiledProgram> compile(
-      StartPoint startPoint, Layout.Fleet placed, RangeEnds ends) {
+  private Result<CompiledProgram> compile(StartPoint startPoint, RangeEnds ends) {
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
                   ends.during(
-                      () ->
-                          CompiledProgram.compile(
-                              allRevisions, program.schemaRevision(), placed, source, startPoint)));
+                      () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint)));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());
-    }
-  }
-
-  /** Whether the stored plan is not this build's, for a run that earlier builds could get wrong. */
-  boolean isOutdated() {
-    StartPoint stored = program.startPoint();
-    if (program.options().plan().isEmpty()) {
-      return false;
-    }
-    var ending =
-        new StartPoint(
-            stored.start(), stored.since(), stored.scope().endingAt(program.tenure().until()));
-    if (program.options().plan().get().isMarked() && ending.equals(stored)) {
-      // This build made it for just this run. To make it again could take many seconds.
-      return false;
-    }
-    return mayHaveErred(ending)
-        && compile(ending).value().orElse(null) instanceof CompiledProgram own
-        && !own.plan().equals(program.options().plan().get());
-  }
-
-  /**
-   * Whether the stored plan may give false answers, or omit some that became final after its start.
-   * A plan that this build made is never in doubt.
-   */
-  boolean isUnsafe() {
-    StartPoint startPoint = program.startPoint();
-    return program
-                .options()
-                .plan()
-                .filter(one -> !one.isMarked())
-                .flatMap(one -> one.decode(genesis.schema()))
-                .orElse(null)
-            instanceof Plan stored
-        && holds(
-            written ->
-                Result.of(
-                    EarlierPlanners.mayBeUnsafe(written, stored, layout, startPoint), List.of()))
-        && Stream.of(layout, new Layout.Fleet(layout.shards()))
-            .distinct()
-            .flatMap(placed -> compile(startPoint, placed).value().stream())
-            .flatMap(own -> own.plan().decode(genesis.schema()).stream())
-            .noneMatch(own -> EarlierPlanners.waitsAsLong(stored, own));
-  }
-
-  private boolean mayHaveErred(StartPoint startPoint) {
-    return holds(
-        written ->
-            Analyzer.analyze(written)
-                .then(
-                    it ->
-                        Result.of(
-                            EarlierPlanners.mayHaveErred(written, it, startPoint), List.of())));
-  }
-
-  private boolean holds(Function<Program, Result<Boolean>> test) {
-    RangeEnds ends = ProgramRangeEnds.of(program, allRevisions);
-    try {
-      return new CompileBudget(3L * CompileBudget.STEPS, () -> {})
-          .limit(
-              source, () -> ends.during(() -> Language.check(genesis.schema(), source).then(test)))
-          .value()
-          .orElse(false);
-    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
-      LOG.error("the analyzer failed on {}", program.name(), bug);
-      return false;
     }
   }
 

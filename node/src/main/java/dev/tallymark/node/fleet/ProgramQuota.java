@@ -93,15 +93,8 @@ public final class ProgramQuota {
             .mapToLong(
                 run ->
                     run.outline().map(Outline::bytes).orElse(0)
-                        + run.planBytes() / MAX_BYTES_PER_CHAR
-                        + predecessorsSize(run))
+                        + run.planBytes() / MAX_BYTES_PER_CHAR)
             .sum();
     return Math.max(LEAST_SIZE, text + compiled + program.options().versions().size());
-  }
-
-  private static long predecessorsSize(Deployment run) {
-    return run.startPoint().scope().predecessors().stream()
-        .mapToLong(one -> one.source().length())
-        .sum();
   }
 }

@@ -1,6 +1,5 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
@@ -36,13 +35,9 @@ public final class ProgramRangeEnds {
     return found;
   }
 
-  /** The versions before a run count too, since they may hand rows over or be planned again. */
+  /** The versions before a run count too, since they may be planned again. */
   private static boolean hasSteppedRangeUpTo(Deployment run, Deployment program, Genesis genesis) {
-    for (Predecessor one : run.startPoint().scope().predecessors()) {
-      if (hasSteppedRange(one.source(), one.schemaRevision(), genesis)) {
-        return true;
-      }
-    }
+
     return hasSteppedRange(run.source(), run.schemaRevision(), genesis)
         || program.history().stream()
             .filter(version -> version.number() < run.tenure().version())

@@ -69,8 +69,10 @@ public final class StoredPlan {
     }
   }
 
-  /** Whether it is known to come from a planner whose waits can be trusted. */
-  boolean isMarked() {
+  /**
+   * A plan without the mark is never run: its planner had faults that lost rows or cut waits short.
+   */
+  boolean isTrusted() {
     return body.length > 0 && Squeeze.isJoined(body);
   }
 

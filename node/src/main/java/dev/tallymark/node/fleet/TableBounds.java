@@ -1,7 +1,7 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.lookback.Boundary;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.engine.Values;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -20,12 +20,12 @@ public final class TableBounds {
     this.genesis = genesis;
   }
 
-  /** For the founding tables, and those of this version of the catalog. */
-  public Boundary.TableRanges in(Revisions revisions) {
-    return (table, column) ->
+  /** For a version that reads these later tables, and else the founding ones. */
+  public TableRanges in(Revisions revisions, Map<String, String> tables) {
+    return (relation, column) ->
         known.computeIfAbsent(
-            new Place(table, column),
-            _ -> rowsOf(table, revisions).flatMap(rows -> rangeOf(rows, column)));
+            new Place(tables.getOrDefault(relation, relation), column),
+            place -> rowsOf(place.table, revisions).flatMap(rows -> rangeOf(rows, column)));
   }
 
   private Optional<List<byte[]>> rowsOf(String table, Revisions revisions) {

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,12 @@ public final class TableVersions {
   public static List<ProgramVersion> omit(
       List<ProgramVersion> history, int oldestRunning, Revisions revisions) {
     int firstKept = Math.min(oldestRunning, history.getLast().number() - LISTED + 1);
+    long keptFrom =
+        history.stream()
+            .filter(version -> version.number() >= firstKept)
+            .mapToLong(ProgramVersion::from)
+            .min()
+            .orElseThrow();
     var stored = new ArrayList<ProgramVersion>();
     for (int i = 0; i < history.size(); i++) {
       ProgramVersion version = history.get(i);
@@ -29,6 +36,8 @@ public final class TableVersions {
           i > 0
               && version.number() < firstKept
               && version.cause() == ProgramVersion.Cause.NEW_TABLE
+              && version.division().previousUntil() <= keptFrom
+              && !version.givesUpEarlier()
               && history.get(i + 1).number() == version.number() + 1
               && followsFrom(stored.getLast(), version, revisions);
       if (!follows) {
@@ -56,10 +65,12 @@ public final class TableVersions {
       return false;
     }
     ProgramVersion last = made.getLast();
-    // The time of day is only for people.
-    return version.equals(
-        last.withTables(
-            last.number(), last.from(), last.tables(), last.author(), version.madeAt()));
+    // The time of day is only for people, and the division can be worked out again.
+    return version
+        .withDivision(Division.NONE)
+        .equals(
+            last.withTables(
+                last.number(), last.from(), last.tables(), last.author(), version.madeAt()));
   }
 
   /** The versions up to that number which the later tables of its relations make of this one. */

@@ -5,8 +5,9 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 
 /**
- * The version that a run belongs to, and the answers that are its to give: those stamped after
- * {@code from}, and up to {@code until}.
+ * The version that a run belongs to, and the stamps of its answers: after {@code from}, and up to
+ * {@code until}. The next version may begin before that, while this one decides its last
+ * candidates.
  */
 public record Tenure(int version, long from, long until) {
   public static final Tenure FIRST = new Tenure(1, Time.NEVER, Time.FOR_EVER);

@@ -107,7 +107,10 @@ public record Versions(
   }
 
   static long sizeOf(ProgramVersion stored) {
-    return stored.source().length() + stored.author().length() + 10L * (1 + stored.tables().size());
+    return stored.source().length()
+        + stored.author().length()
+        + 10L * (1 + stored.tables().size())
+        + stored.dividedAt().keySet().stream().mapToLong(output -> 10L + output.length()).sum();
   }
 
   void write(Out out) {

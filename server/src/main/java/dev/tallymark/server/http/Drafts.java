@@ -94,7 +94,8 @@ final class Drafts {
           400,
           "The program uses `tick`, which never ends. Say how far the depots have closed, with `through`.");
     }
-    var periods = new TrialPeriods(schema, source, genesis.knownStatics().revisions(), poll);
+    var periods =
+        new TrialPeriods(genesis, schema, source, genesis.knownStatics().revisions(), poll);
     return text(
         Trial.run(
             periods.of(plan, facts, since, through), genesis.statics(), facts, through, poll));

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
@@ -7,6 +8,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.SwitchedOffSites;
@@ -174,7 +176,11 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
   }
 
   private static String advice(Deployment run, String adviceOnExpiry) {
-    return run.startPoint().scope().predecessors().isEmpty()
+    RunScope scope = run.startPoint().scope();
+    boolean isReplaced =
+        run.tenure().until() != Time.FOR_EVER
+            || scope.stretches().values().stream().anyMatch(one -> one.through() != Time.FOR_EVER);
+    return !isReplaced && scope.embedded().isEmpty()
         ? adviceOnExpiry
         : "It also reads for the rows that earlier versions were still waiting on. To give those up,"
             + " put its text again with `replace=true&handover=false`. "

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.engine.files.TableFiles;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.StaticTable;
@@ -13,6 +14,7 @@ import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -71,6 +73,13 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                   .findFirst()
                   .orElseThrow();
           ObjectNode body = Json.object().put("name", request.relation()).setAll(json(table));
+          ObjectNode clocks = body.putObject("divided_at");
+          Map<String, Deployment> programs = ProgramCalls.programs(session);
+          for (String name : done.programs()) {
+            if (programs.get(name) instanceof Deployment reader) {
+              clocks.set(name, VersionCalls.dividedAt(reader, done.at()));
+            }
+          }
           body.set("warnings", Json.tree(done.warnings()));
           exchange.reply(200, body.set("programs", Json.tree(done.programs())));
         });

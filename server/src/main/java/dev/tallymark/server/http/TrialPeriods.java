@@ -2,7 +2,6 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -15,29 +14,27 @@ import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
-import dev.tallymark.tally.replace.Predecessors;
-import java.util.ArrayList;
+import dev.tallymark.tally.replace.VersionDivider;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
  * Shares a trial's answers out among the tables that are in force at their times, as for a
  * question.
  */
-record TrialPeriods(Schema schema, Source source, Revisions revisions, Runnable poll) {
+record TrialPeriods(
+    Genesis genesis, Schema schema, Source source, Revisions revisions, Runnable poll) {
   /** Each is planned when its turn comes. {@code whole} is the plan for the founding tables. */
   List<Supplier<Trial.Period>> of(Plan whole, List<Trial.Fact> facts, long since, long through) {
     Set<String> reads = revisions.mayConcern(source.text()) ? staticsRead() : Set.of();
-    var changes = new TreeSet<Long>();
-    reads.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
-    if (changes.isEmpty()) {
+    if (reads.stream().allMatch(name -> revisions.tablesOf(name).isEmpty())) {
       return List.of(() -> new Trial.Period(whole, since, Tenure.FIRST));
     }
     long[] clocks = facts.stream().mapToLong(this::clockOf).sorted().toArray();
@@ -47,28 +44,28 @@ record TrialPeriods(Schema schema, Source source, Revisions revisions, Runnable 
     }
     // A fact beyond the closes can give an answer at once.
     long last = clocks.length > 0 ? Math.max(through, clocks[clocks.length - 1]) : through;
-    var periods = new ArrayList<Supplier<Trial.Period>>();
-    var ended = new ArrayList<Predecessor>();
-    long from = Time.NEVER;
+    var divider = new VersionDivider(genesis, revisions, since);
+    var text = ProgramVersion.ofText(source.text(), schema.revision());
     long after = first - 1;
-    do {
-      long until =
-          Optional.ofNullable(changes.higher(after))
-              .filter(time -> time < last)
-              .orElse(Time.FOR_EVER);
-      var scope =
-          new RunScope(
-              until,
-              revisions.tablesAfter(after, reads),
-              List.of(),
-              Predecessors.of(ended, from, _ -> true, _ -> Time.FOR_EVER).chosen());
-      var tenure = new Tenure(1, from, until);
-      periods.add(() -> plan(scope, tenure, since));
-      ended.add(new Predecessor("", 0, scope.tables(), until));
-      from = until;
-      after = until;
-    } while (from != Time.FOR_EVER);
-    return periods;
+    return dividing(() -> divider.underEachTable(text, reads, after, Math.max(last, after + 1) - 1))
+        .periods()
+        .stream()
+        .<Supplier<Trial.Period>>map(
+            one ->
+                () ->
+                    plan(
+                        dividing(() -> divider.scopeOf(one, one.tenure().from(), List.of())),
+                        one.tenure(),
+                        since))
+        .toList();
+  }
+
+  private static <T> T dividing(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (VersionDivider.Refused refused) {
+      throw new Problem(422, "The trial spans several tables, and " + refused.getMessage() + ".");
+    }
   }
 
   private Trial.Period plan(RunScope scope, Tenure tenure, long since) {
@@ -84,7 +81,7 @@ record TrialPeriods(Schema schema, Source source, Revisions revisions, Runnable 
             scope);
     Compiler.Compiled compiled =
         within(
-            3L * (1 + scope.predecessors().size()),
+            scope.stretches().isEmpty() ? 3 : 6,
             () -> Compiler.compile(schema, source, new Layout.OneProcess(), start));
     long reads =
         tenure.from() == Time.NEVER ? since : Math.max(since, compiled.lookBack().earliest());

@@ -5,7 +5,6 @@ import com.github.difflib.UnifiedDiffUtils;
 import com.github.difflib.patch.ChangeDelta;
 import com.github.difflib.patch.Chunk;
 import com.github.difflib.patch.Patch;
-import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
@@ -17,7 +16,6 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.TableVersions;
-import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -32,8 +30,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -74,24 +72,13 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         });
   }
 
-  /**
-   * The text of an earlier version is read under that version's schema. If it could not take over
-   * from the present rules that way, it is read under the newest, as any other text is.
-   */
+  /** The text of an earlier version is read under that version's schema. */
   private void replace(Session<Tally> session, Deployment program, String source) {
     var named = new Source(program.name() + ".dl", source);
-    examine(
-        session,
-        program,
-        source,
-        programs.examinerFor(session.exchange(), named),
-        _ -> Optional.of(programs.examiner()));
+    examine(session, program, source, programs.examinerFor(session.exchange(), named));
   }
 
-  /**
-   * Going back makes a new version, with the old one's source and today's tables. It is read under
-   * a later schema only if it could not take over otherwise, and means the same there.
-   */
+  /** Going back makes a new version, with the old one's source and schema, and today's tables. */
   void restore(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
     ProgramCalls.findConfirmed(
@@ -109,13 +96,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                               "`%s` has no such version. GET /v1/programs/%s/versions lists them."
                                   .formatted(program.name(), program.name())));
           examine(
-              session,
-              program,
-              old.source(),
-              programs.examiner().atRevision(old.schemaRevision()),
-              refusal ->
-                  Optional.of(programs.examiner().atRevision(program.latestSchemaRevision()))
-                      .filter(_ -> !refusal.contains(NewSource.OTHER_MEANING)));
+              session, program, old.source(), programs.examiner().atRevision(old.schemaRevision()));
         });
   }
 
@@ -133,11 +114,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   }
 
   private void examine(
-      Session<Tally> session,
-      Deployment program,
-      String source,
-      Examiner examiner,
-      Function<String, Optional<Examiner>> ifSchemaIsTooOld) {
+      Session<Tally> session, Deployment program, String source, Examiner examiner) {
     Exchange exchange = session.exchange();
     ProgramCalls.requireAuthor(exchange, program);
     if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
@@ -197,32 +174,12 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               session,
               program.name(),
               accepted.guesses(),
-              () ->
-                  propose(
-                      session,
-                      request,
-                      accepted.analysis(),
-                      refusal ->
-                          ifSchemaIsTooOld
-                              .apply(refusal)
-                              .map(
-                                  later ->
-                                      () ->
-                                          examine(
-                                              session,
-                                              program,
-                                              source,
-                                              later,
-                                              _ -> Optional.empty()))));
+              () -> propose(session, request, accepted.analysis()));
         },
         ProgramCalls::refuse);
   }
 
-  private void propose(
-      Session<Tally> session,
-      NewSource request,
-      ObjectNode analysis,
-      Function<String, Optional<Runnable>> ifSchemaIsTooOld) {
+  private void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {
     if (!analysis.path("guesses").isEmpty()) {
       session.exchange().remarks().set("guesses", analysis.get("guesses"));
     }
@@ -230,13 +187,6 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         (machines, then) ->
             machines.role().replacements().replace(machines.catalog(), request, then),
         outcome -> {
-          if (outcome instanceof ReplaceOutcome.CannotStart(var reasons)
-              && reasons.get(request.name()) instanceof String refusal
-              && refusal.contains(Compiler.OLDER_SCHEMA)
-              && ifSchemaIsTooOld.apply(refusal).orElse(null) instanceof Runnable again) {
-            again.run();
-            return;
-          }
           ReplaceOutcome.Done done =
               ReplaceProblems.requireDone(session.exchange(), outcome, "start");
           if (!(ProgramCalls.programs(session).get(request.name()) instanceof Deployment now)) {
@@ -244,25 +194,30 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
                 409, "The program was replaced, but somebody has already removed it.");
           }
           ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
+          body.set("divided_at", dividedAt(now, done.at()));
           done.warnings().forEach(body.withArrayProperty("warnings")::add);
           programs.replyWithPlans(
               session.exchange(), 200, now, body.put("start", StartJson.orNull(done.at())));
         });
   }
 
+  /** The clock of each output, for the change that the program has had at this time. */
+  static JsonNode dividedAt(Deployment program, long at) {
+    return Json.tree(new Timeline(program.history()).inForceAfter(at).dividedAt());
+  }
+
   private static ObjectNode json(Deployment program, Revisions revisions) {
-    var tenures = new HashMap<Integer, Tenure>();
+    var replacedAt = new HashMap<Integer, Long>();
     new Timeline(program.history())
         .periods()
-        .forEach(period -> tenures.put(period.version().number(), period.tenure()));
+        .forEach(period -> replacedAt.put(period.version().number(), period.replacedAt()));
     Set<Integer> running =
         program.runs().map(run -> run.tenure().version()).collect(Collectors.toSet());
     ObjectNode body = Json.object();
     ArrayNode list = body.putArray("versions");
     Optional<ProgramVersion> before = Optional.empty();
     for (ProgramVersion version : listed(program, running)) {
-      long until =
-          tenures.get(version.number()) instanceof Tenure own ? own.until() : version.from();
+      long until = replacedAt.getOrDefault(version.number(), version.from());
       ObjectNode json =
           list.addObject()
               .put("version", version.number())
@@ -279,6 +234,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               .put("running", running.contains(version.number()))
               .put("source", version.source())
               .put("diff", before.map(old -> diff(old, version)).orElse(""));
+      json.set("divided_at", Json.tree(version.dividedAt()));
       ObjectNode tables = json.putObject("tables");
       version
           .tables()

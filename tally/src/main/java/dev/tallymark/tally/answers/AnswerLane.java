@@ -24,7 +24,6 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.Trails;
-import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.twin.Lacks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -183,9 +182,19 @@ public final class AnswerLane {
   public List<Deployment> withGaps() {
     return runs.values().stream()
         .filter(run -> !run.isPrevious() && run.log().hasGap())
-        .filter(run -> run.program().resumedFrom() == run.log().resumedFrom())
         .map(ProgramRun::program)
+        .filter(this::isOldestRun)
         .toList();
+  }
+
+  private boolean isOldestRun(Deployment run) {
+    return fleet.programs().get(run.name()) instanceof Deployment program
+        && program.versionRuns().getFirst().id() == run.id();
+  }
+
+  /** The progress that would fill the gap in this run's log. */
+  public long endOfGap(Deployment run) {
+    return runs.get(run.id()) instanceof ProgramRun known ? known.log().endOfGap() : Time.FOR_EVER;
   }
 
   /** The progress of each log, by its program's origin. */
@@ -198,7 +207,7 @@ public final class AnswerLane {
   /** No node has the answers that would fill this run's gap, and its facts are missing. */
   public void loseEarlierAnswers(long id) {
     if (runs.get(id) instanceof ProgramRun run && run.speaksForProgram() && run.log().hasGap()) {
-      if (followsForgottenVersions(run.program()) || followsLostSite(run)) {
+      if (run.log().lacksOnlyForgottenVersions() || followsLostSite(run)) {
         run.log().expireGap();
       } else {
         run.log().setSuspended(Optional.of(LOST));
@@ -213,16 +222,6 @@ public final class AnswerLane {
         && MissingFacts.ofRun(fleet, program.origin(), program.requestedStart().firstFact())
             .filter(MissingFacts::areWrittenOff)
             .isPresent();
-  }
-
-  /**
-   * Whether it gives all the answers of the oldest version that the catalog has had room to keep.
-   */
-  private boolean followsForgottenVersions(Deployment run) {
-    return fleet.programs().get(run.name()) instanceof Deployment program
-        && program.history().getFirst().number() > 1
-        && run.resumedFrom()
-            <= new Timeline(program.history()).periods().getFirst().tenure().from();
   }
 
   /** The answers that the lane's twins send for this run go to this log. Says if that is new. */

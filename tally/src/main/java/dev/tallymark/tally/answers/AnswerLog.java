@@ -15,14 +15,16 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.RunCoverage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -89,6 +91,7 @@ final class AnswerLog {
   private boolean removed;
   private Function<Need, List<String>> lostSites = _ -> List.of();
   private long lastWriteOffRound;
+  private Optional<RunCoverage> coverage = Optional.empty();
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
   private long durableLength;
@@ -96,8 +99,8 @@ final class AnswerLog {
   private int version;
   private VersionStarts starts = VersionStarts.NONE;
 
-  /** How far each run has come that began beyond the log's progress, by where it began. */
-  private final TreeMap<Long, Long> beyondGaps = new TreeMap<>();
+  /** How far each run has come, by its id. */
+  private final Map<Long, Long> reachedByRun = new HashMap<>();
 
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
@@ -187,12 +190,10 @@ final class AnswerLog {
     plan = itsPlan;
     planned = null;
     starts = VersionStarts.of(program);
-    resumedFrom = program.versionRuns().getFirst().resumedFrom();
-    if (version != program.tenure().version()) {
-      // A tenure may have been cut short. The runs that go on say again how far they have come.
-      version = program.tenure().version();
-      beyondGaps.clear();
-    }
+    coverage = Optional.of(new RunCoverage(program));
+    resumedFrom = coverage.get().endOfLastGap();
+    version = program.tenure().version();
+    reachedByRun.keySet().retainAll(program.runs().map(Deployment::id).toList());
     saveIfResumed();
   }
 
@@ -398,41 +399,46 @@ final class AnswerLog {
     return isNew;
   }
 
-  /**
-   * The log has every answer that a progress through the second time covers and one through the
-   * first does not. That is progress only once it has the earlier answers too (I4).
-   */
-  void progressed(long from, long through) {
-    if (from > progress()) {
-      beyondGaps.merge(from, through, Math::max);
-    } else if (through > progress()) {
-      reach(through);
-      while (!beyondGaps.isEmpty() && beyondGaps.firstKey() <= progress()) {
-        reach(Math.max(progress(), beyondGaps.pollFirstEntry().getValue()));
-      }
+  /** The log has all that this run gives up to a time. */
+  void runReached(long run, long through) {
+    reachedByRun.put(run, through);
+    progressed(progress());
+  }
+
+  /** The log has every answer that a progress through this time covers. */
+  void progressed(long through) {
+    long reached =
+        coverage.isPresent()
+            ? coverage.get().progress(Math.max(through, progress()), reachedByRun)
+            : through;
+    if (reached > progress()) {
+      giveEarlyAnswers(reached);
+      tail.progressed(reached);
       saveIfResumed();
       wake();
     }
   }
 
-  private void reach(long through) {
-    giveEarlyAnswers(through);
-    tail.progressed(through);
-  }
-
   /** Whether it lacks answers of earlier runs, which the present run will not give again. */
   boolean hasGap() {
-    return progress() < resumedFrom;
+    return progress() < endOfGap();
   }
 
   /** Nothing can give the answers of its gap again, so it tells subscribers that they are gone. */
   void expireGap() {
-    expireThrough(resumedFrom);
-    progressed(progress(), resumedFrom);
+    long end = endOfGap();
+    expireThrough(end);
+    progressed(end);
   }
 
-  long resumedFrom() {
-    return resumedFrom;
+  /** The progress that it needs for its runs to take it further. */
+  long endOfGap() {
+    return coverage.map(runs -> runs.endOfGapAt(progress())).orElse(progress());
+  }
+
+  /** Whether its gap is only that of versions which the catalog has had no room to keep. */
+  boolean lacksOnlyForgottenVersions() {
+    return coverage.filter(runs -> endOfGap() <= runs.forgottenUntil()).isPresent();
   }
 
   /** Writes its answers and its progress. They are durable after the next sync. */
@@ -459,7 +465,7 @@ final class AnswerLog {
 
   /** After a restart, no twin would state the progress of an earlier run again. */
   private void saveIfResumed() {
-    if (resumedFrom > savedResumption && !hasGap()) {
+    if (resumedFrom > savedResumption && progress() >= resumedFrom) {
       savedResumption = resumedFrom;
       save();
     }

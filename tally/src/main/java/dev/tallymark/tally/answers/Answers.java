@@ -157,6 +157,14 @@ public final class Answers {
         .toList();
   }
 
+  /** The runs of earlier versions whose ends are not known. */
+  public List<Deployment> endlessRuns() {
+    return inTransition.values().stream()
+        .flatMap(program -> program.earlierRuns().stream())
+        .filter(run -> run.tenure().until() == Time.FOR_EVER)
+        .toList();
+  }
+
   /** Makes these programs' answers durable, and then tells how far each has come, in order. */
   public void saveMarks(List<Long> origins, Consumer<List<LogMark>> done) {
     var marks = new ArrayList<LogMark>();

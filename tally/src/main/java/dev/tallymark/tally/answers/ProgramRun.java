@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProgramRun {
   private final Deployment program;
-  private final long resumedFrom;
+
   private final Function<Deployment, Planned> plans;
   private final AnswerLog log;
   private final BiConsumer<ProgramRun, String> whenBroken;
@@ -59,7 +59,7 @@ final class ProgramRun {
       BiConsumer<ProgramRun, String> whenBroken,
       int shards) {
     this.program = program;
-    resumedFrom = program.resumedFrom();
+
     tenure = program.tenure();
     this.plans = plans;
     this.whenBroken = whenBroken;
@@ -184,7 +184,7 @@ final class ProgramRun {
       return;
     }
     progress = reported;
-    log.progressed(resumedFrom, Math.min(progress, tenure.until()));
+    log.runReached(program.id(), progress);
   }
 
   /** Whether it has come as far as any run had when this was last asked. */

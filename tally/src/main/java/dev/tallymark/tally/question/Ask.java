@@ -1,16 +1,11 @@
 package dev.tallymark.tally.question;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.QuestionPlan;
-import dev.tallymark.analyzer.lookback.Boundary;
-import dev.tallymark.analyzer.lookback.EarlierTables;
 import dev.tallymark.analyzer.lookback.LookBack;
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
@@ -27,18 +22,18 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
-import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
-import dev.tallymark.tally.replace.Predecessors;
+import dev.tallymark.tally.replace.Timeline;
+import dev.tallymark.tally.replace.VersionDivider;
 import dev.tallymark.tally.twin.SwitchedOffDepots.Debt;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,12 +43,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * A one-off question over history, under way. An answer must see the static tables that were in
- * force at its time, so it is asked once for each period in which those stayed the same.
+ * A one-off question over history, under way. It gives the answers of a program that has run all
+ * along, so it is asked once for each period in which its static tables stayed the same.
  */
 public final class Ask {
   /** A depot that is slow to reply must not make a question fail at once. */
@@ -81,20 +75,16 @@ public final class Ask {
   private final Set<String> statics;
   private final long through;
 
-  /** The times at which a table that it reads was replaced. */
-  private final TreeSet<Long> changes = new TreeSet<>();
+  private final VersionDivider divider;
 
-  /** The periods that end at those times, as far as they have been analyzed. */
-  private final Map<Long, Predecessor> ended = new HashMap<>();
+  /** The versions that its tables make of it, and that are still to be asked after this one. */
+  private final ArrayDeque<Timeline.Period> later = new ArrayDeque<>();
 
   private final Set<Identity> given = new HashSet<>();
   private final SortedMap<String, Integer> guesses;
 
   /** What a cap would charge or refuse. One may be set while the question waits for later facts. */
   private final Guesses underACap;
-
-  /** The periods of its tables up to its start. None is known while that start is sought. */
-  private final List<EarlierTables> beforeStart = new ArrayList<>();
 
   private final StartPoint covered;
   private final List<Relation> outputs;
@@ -144,15 +134,17 @@ public final class Ask {
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
     statics = ScopedProgram.staticsReadBy(analysis);
-    statics.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
-
-    StartPoint first = start.orElseGet(() -> firstKept(fleet.retention().expiredThrough()));
-    for (long from = Time.NEVER; from < first.start(); from = endAfter(from)) {
-      long until = Math.min(endAfter(from), first.start());
-      beforeStart.add(new EarlierTables(revisions.tablesAfter(from, statics), from, until));
-    }
-    period = periodAfter(first.start());
-    Caller.Accepted plan = plan(first);
+    StartPoint asked = start.orElse(StartPoint.BEGINNING);
+    divider = new VersionDivider(caller.genesis(), revisions, asked.firstFact());
+    var text = ProgramVersion.ofText(source.text(), schema.revision());
+    long lastChange = through > asked.start() ? through - 1 : asked.start();
+    List<Timeline.Period> versions =
+        dividing(() -> divider.underEachTable(text, statics, Time.NEVER, lastChange)).periods();
+    StartPoint first =
+        start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
+    versions.stream().filter(one -> divider.owesAfter(one, first.start())).forEach(later::add);
+    period = tenureOf(later.element());
+    Caller.Accepted plan = plan(later.remove(), first, Time.NEVER);
     covered = plan.plan().covered();
     outputs = plan.plan().compiled().plan().outputs();
     run = run(plan);
@@ -244,49 +236,24 @@ public final class Ask {
       caller.charge(underACap);
     }
     List<Tally.Answer> answers =
-        batch.answers().stream().filter(it -> period.includes(it.stamp()) && isNew(it)).toList();
-    if (batch.state() instanceof Question.Running) {
+        batch.answers().stream().filter(it -> isOwed(it.stamp()) && isNew(it)).toList();
+    if (batch.state() instanceof Question.Running(long reached)) {
       if (!answers.isEmpty()) {
         awaitFences();
       }
       requireSameTables();
-      return new Question.Batch(answers, batch.state());
+      long next = later.isEmpty() ? Time.FOR_EVER : later.element().tenure().from();
+      return new Question.Batch(answers, new Question.Running(Math.min(reached, next)));
     }
     run.close();
     awaitComingTables();
     requireSameTables();
-    long reached = period.until();
-    if (reached >= through) {
+    if (later.isEmpty()) {
       return new Question.Batch(answers, batch.state());
     }
-    period = periodAfter(reached);
-    run = run(plan(new StartPoint(reached, covered.since())));
-    return new Question.Batch(answers, new Question.Running(reached));
-  }
-
-  private Predecessor endingAt(long time) {
-    SortedMap<String, String> tables = revisions.tablesAfter(time - 1, statics);
-    Boundary.TableRanges ranges = new TableBounds(caller.genesis()).in(revisions);
-    long settledBy =
-        caller.compute(
-            source,
-            () ->
-                withTables(tables)
-                    .then(
-                        old ->
-                            withTables(revisions.tablesAfter(time, statics))
-                                .then(
-                                    next ->
-                                        Result.of(
-                                            new Boundary(old, next, time)
-                                                .settledForLaterTables(ranges),
-                                            List.of()))));
-    return new Predecessor("", 0, tables, time, settledBy);
-  }
-
-  private Result<Analysis> withTables(SortedMap<String, String> tables) {
-    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
-    return Analyzer.analyze(ScopedProgram.of(analysis.program(), scope));
+    period = tenureOf(later.element());
+    run = run(plan(later.remove(), covered, Time.NEVER));
+    return new Question.Batch(answers, new Question.Running(period.from()));
   }
 
   /** A table that is not yet fenced after this will find that the depots have closed so far. */
@@ -326,95 +293,47 @@ public final class Ask {
     }
   }
 
-  private Tenure periodAfter(long time) {
-    return new Tenure(
-        1, requireNonNullElse(changes.floor(time), Time.NEVER), Math.min(through, endAfter(time)));
+  private Tenure tenureOf(Timeline.Period version) {
+    return new Tenure(1, version.tenure().from(), Math.min(through, version.tenure().until()));
   }
 
-  private long endAfter(long time) {
-    return requireNonNullElse(changes.higher(time), Time.FOR_EVER);
-  }
-
-  /**
-   * The start from which the facts that are kept give all answers. Each period is looked at, since
-   * a later one may read further back for the rows that it takes over.
-   */
-  private StartPoint firstKept(long expiredThrough) {
-    if (expiredThrough == Time.NEVER) {
-      return StartPoint.BEGINNING;
-    }
-    long start = Time.NEVER;
-    StartPoint next = StartPoint.BEGINNING;
-    while (true) {
-      StartPoint kept = keptFrom(next, expiredThrough);
-      long until = periodAfter(next.start()).until();
-      if (kept.start() > next.start()) {
-        start = kept.start();
-        next = new StartPoint(start, kept.since());
-      } else if (until < through) {
-        next = new StartPoint(until, kept.since());
-      } else {
-        return new StartPoint(start, kept.since());
+  /** The start from which the facts that are kept give all answers of every version. */
+  private StartPoint firstKept(List<Timeline.Period> versions, long expiredThrough) {
+    StartPoint first = StartPoint.BEGINNING;
+    for (Timeline.Period version : versions) {
+      if (expiredThrough != Time.NEVER && divider.owesAfter(version, first.start())) {
+        StartPoint kept = plan(version, first, expiredThrough).plan().covered();
+        boolean isWhole = kept.start() == Math.max(first.start(), version.tenure().from());
+        long over = Math.max(version.tenure().until(), expiredThrough);
+        first =
+            new StartPoint(isWhole ? first.start() : Math.min(kept.start(), over), kept.since());
       }
     }
+    return first;
   }
 
-  /** What is left of this start point in its own period. */
-  private StartPoint keptFrom(StartPoint from, long expiredThrough) {
-    Predicate<QuestionPlan> isWhole =
-        plan ->
-            plan.compiled().lookBack().earliest() > expiredThrough
-                && plan.covered().since().equals(from.since());
-    QuestionPlan all = plan(from, predecessorsAt(from), expiredThrough).plan();
-    long settled =
-        all.covered().scope().predecessors().stream()
-            .mapToLong(Predecessor::settledBy)
-            .reduce(Time.FOR_EVER, Math::min);
-    if (settled == Time.FOR_EVER || (isWhole.test(all) && all.covered().start() <= settled)) {
-      return all.covered();
-    }
-    // If only an earlier table needs the expired facts, the answers after its last one can be had.
-    QuestionPlan alone = plan(from, List.of(), expiredThrough).plan();
-    return isWhole.test(alone) ? new StartPoint(settled, from.since()) : alone.covered();
-  }
-
-  /**
-   * The earlier tables whose rows may still be open, also those from before the question's start.
-   */
-  private List<Predecessor> predecessorsAt(StartPoint from) {
-    List<Predecessor> earlier =
-        changes.subSet(Time.NEVER, false, from.start(), true).stream()
-            .map(time -> ended.computeIfAbsent(time, this::endingAt))
-            .filter(one -> !Predecessors.isOutOfReach(one, from, revisions))
-            .toList();
-    return Predecessors.of(
-            earlier, from.start(), _ -> true, place -> earlier.get(place).settledBy())
-        .chosen();
-  }
-
-  /** It gives all answers after the start point in its period, whatever facts those need. */
-  private Caller.Accepted plan(StartPoint from) {
-    return plan(from, predecessorsAt(from), Time.NEVER);
-  }
-
-  private Caller.Accepted plan(
-      StartPoint from, List<Predecessor> predecessors, long expiredThrough) {
-    Tenure itsPeriod = periodAfter(from.start());
-    var scope =
-        new RunScope(
-            Math.max(itsPeriod.until(), -LookBack.LAST_CLOCK - 1),
-            revisions.tablesAfter(from.start(), statics),
-            List.of(),
-            predecessors,
-            new Predecessors(predecessors)
-                .toCompareWith(beforeStart, itsPeriod.from(), from.start(), revisions));
-    StartPoint startPoint =
-        new StartPoint(from.start(), from.since(), scope).ofVersionFrom(itsPeriod.from());
+  /** It gives the version's answers after the start point that read no fact up to that time. */
+  private Caller.Accepted plan(Timeline.Period version, StartPoint first, long expiredThrough) {
+    long from = Math.max(first.start(), version.tenure().from());
+    RunScope scope =
+        dividing(() -> divider.scopeOf(version, from, List.of()))
+            .endingAt(Math.max(tenureOf(version).until(), -LookBack.LAST_CLOCK - 1));
+    var startPoint = new StartPoint(from, first.since(), scope);
     return caller.accept(
         source,
         layout ->
             QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough)
                 .then(this::unlessRefusedAsNew));
+  }
+
+  private static <T> T dividing(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (VersionDivider.Refused refused) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "The question spans several tables, and " + refused.getMessage() + ".");
+    }
   }
 
   private RunningQuestion run(Caller.Accepted plan) {
@@ -432,9 +351,16 @@ public final class Ask {
         caller, QuestionName.ASK, source.text(), plan, OptionalLong.of(period.until()));
   }
 
+  /** A table that was replaced by the start gave its answers from tables alone before that. */
+  private boolean isOwed(long stamp) {
+    return stamp == Time.NEVER
+        ? later.isEmpty() || covered.start() < later.element().tenure().from()
+        : period.includes(stamp);
+  }
+
   private boolean isNew(Tally.Answer answer) {
     var identity = new Identity(answer.relation().name(), ByteBuffer.wrap(answer.values()));
-    if (period.until() >= through) {
+    if (later.isEmpty()) {
       return !given.contains(identity);
     }
     rememberedBytes += OVERHEAD_BYTES + answer.values().length;
@@ -442,7 +368,7 @@ public final class Ask {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,
           "A static relation got a new table at %d, and there are too many answers before that. Ask about the times before and after it separately."
-              .formatted(period.until()));
+              .formatted(later.element().tenure().from()));
     }
     return given.add(identity);
   }

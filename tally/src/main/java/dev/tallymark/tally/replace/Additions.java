@@ -6,9 +6,9 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
-import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.Replacements.Added;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -86,7 +86,11 @@ record Additions(Genesis genesis, Workers workers, NameGuard names) {
         genesis,
         planner ->
             planner.plan(
-                program, firstVersions(program, fleet, planner), List.of(), Time.NEVER, fleet),
+                program,
+                divider -> firstVersions(program, fleet, planner, divider),
+                List.of(),
+                Time.NEVER,
+                fleet),
         draft ->
             propose.accept(
                 new Change.AddProgram(
@@ -108,29 +112,15 @@ record Additions(Genesis genesis, Workers workers, NameGuard names) {
             || !then.retention().equals(now.retention()));
   }
 
-  /** The first begins with the tables that it reads, so that no early answer comes from them. */
-  private static Timeline firstVersions(Deployment program, Fleet fleet, RunPlanner planner) {
+  /** Each begins with the tables that it reads, so that no early answer comes from them. */
+  private static Timeline firstVersions(
+      Deployment program, Fleet fleet, RunPlanner planner, VersionDivider divider) {
     ProgramVersion plain = program.history().getFirst();
     Set<String> reads = planner.reads(plain);
-    long start = program.requestedStart().start();
-    long from =
-        reads.stream()
-            .flatMap(relation -> fleet.revisions().tablesOf(relation).stream())
-            .mapToLong(StaticTable::from)
-            .filter(time -> time <= start)
-            .max()
-            .orElse(Time.NEVER);
-    var first =
-        new ProgramVersion(
-            1,
-            from,
-            plain.cause(),
-            plain.source(),
-            plain.schemaRevision(),
-            plain.localWork(),
-            fleet.revisions().tablesAfter(start, reads),
-            plain.author(),
-            plain.madeAt());
-    return new Timeline(List.of()).with(first, reads, fleet.revisions());
+    var versions =
+        new ArrayList<>(divider.beginning(plain, reads, program.requestedStart().start()));
+    versions.set(0, versions.getFirst().madeBy(plain.cause(), versions.getFirst().from()));
+    ProgramVersion atStart = versions.removeLast();
+    return new Timeline(versions).with(atStart, reads, fleet.revisions());
   }
 }

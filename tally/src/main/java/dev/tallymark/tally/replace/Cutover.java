@@ -456,7 +456,7 @@ final class Cutover {
           new Revision.Subject(
               program,
               runs.stream().filter(run -> !context.answers.hasStopped(run)).toList(),
-              Math.max(saved, runs.getFirst().resumedFrom()),
+              new RunCoverage(program).endOfGapAt(saved),
               context.answers.mayHaveExpired(program, furthest)));
     }
     Fleet basis = fleet;

@@ -2,6 +2,7 @@ package dev.tallymark.tally.replace;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Relation;
@@ -9,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,8 +28,8 @@ import java.util.stream.Collectors;
  *
  * @param origin of the program, so that a later one of the same name is left alone
  * @param at empty if the fleet is to choose
- * @param handover false if the author gives up the rows that fall between the earlier versions and
- *     this one
+ * @param handover false if the author gives up the candidates that earlier versions have yet to
+ *     decide
  */
 public record NewSource(
     String name,
@@ -40,9 +42,6 @@ public record NewSource(
     long madeAt,
     boolean handover)
     implements Revision {
-  /** Ends the refusal of a source that needs a later schema, and would not be the same under it. */
-  public static final String OTHER_MEANING =
-      ". It counts whole facts or names all their columns, so check first what it means there";
 
   public NewSource(
       String name,
@@ -76,13 +75,13 @@ public record NewSource(
   }
 
   /**
-   * A replacement makes a version for each table that is scheduled after it, and those do take
-   * over.
+   * A replacement makes a version for each table that is scheduled after it, and those give nothing
+   * up.
    */
   private static boolean hasNothingToGiveUp(Deployment program) {
     long lastMade = program.history().getLast().madeAt();
-    return program.versionRuns().stream()
-            .allMatch(run -> run.startPoint().scope().predecessors().isEmpty())
+    return (outlasting(program, Time.FOR_EVER).isEmpty()
+            && program.runs().allMatch(run -> run.startPoint().scope().embedded().isEmpty()))
         || program.history().reversed().stream()
             .filter(version -> version.cause().isReplacement())
             .limit(1)
@@ -90,6 +89,21 @@ public record NewSource(
                 version ->
                     version.cause() == ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER
                         && version.madeAt() == lastMade);
+  }
+
+  /** The runs that go on after their versions have been replaced, by this time at the latest. */
+  private static List<Deployment> outlasting(Deployment program, long replacedBy) {
+    Set<Integer> versions =
+        new Timeline(program.history())
+            .periods().stream()
+                .filter(
+                    one ->
+                        one.replacedAt() <= replacedBy && one.replacedAt() < one.tenure().until())
+                .map(one -> one.version().number())
+                .collect(Collectors.toSet());
+    return program.earlierRuns().stream()
+        .filter(run -> versions.contains(run.tenure().version()))
+        .toList();
   }
 
   @Override
@@ -135,24 +149,46 @@ public record NewSource(
         instanceof RunPlanner.Failure failure) {
       return failure;
     }
-    StartPoint asked = program.requestedStart();
-    var widened = new StartPoint(Math.min(asked.start(), time), asked.since());
-    RunPlanner.Verdict verdict =
-        planner.plan(
-            program.with(program.options().withRequested(widened)),
-            new Timeline(program.history()).with(next, reads, fleet.revisions()),
-            subject.healthy(),
-            Math.min(subject.covered(), time),
-            fleet);
+    long covered = Math.min(subject.covered(), time);
+    RunPlanner.Verdict verdict = planWith(next, subject, fleet, planner);
+    // Replaced versions go on up to the time if they can. One that cannot must not bar the way out.
+    if (!handover
+        && (verdict instanceof RunPlanner.Failure
+            || !subject.healthy().containsAll(outlasting(program, time)))) {
+      verdict = planWith(next.withDivision(Division.givingUp(covered)), subject, fleet, planner);
+    }
     return subject.healthy().size() < program.versionRuns().size()
             && verdict instanceof RunPlanner.Draft draft
-        ? warnOfOldRules(draft)
+        ? warnOfOldRules(draft, covered)
         : verdict;
   }
 
-  private RunPlanner.Draft warnOfOldRules(RunPlanner.Draft draft) {
+  private RunPlanner.Verdict planWith(
+      ProgramVersion next, Subject subject, Fleet fleet, RunPlanner planner) {
+    Deployment program = subject.program();
+    Set<String> reads = planner.reads(next);
+    StartPoint asked = program.requestedStart();
+    var widened = new StartPoint(Math.min(asked.start(), next.from()), asked.since());
+    var timeline = new Timeline(program.history());
+    return planner.plan(
+        program.with(program.options().withRequested(widened)),
+        divider -> {
+          if (!handover || asked.start() < next.from()) {
+            return timeline.with(next, reads, fleet.revisions());
+          }
+          // The old text was never in force, so the new one begins as if it were deployed now.
+          var versions = new ArrayList<>(divider.beginning(next, reads, next.from()));
+          ProgramVersion atStart = versions.removeLast().madeBy(next.cause(), next.from());
+          return timeline.with(versions).with(atStart, reads, fleet.revisions());
+        },
+        subject.healthy(),
+        Math.min(subject.covered(), next.from()),
+        fleet);
+  }
+
+  private RunPlanner.Draft warnOfOldRules(RunPlanner.Draft draft, long covered) {
     Deployment program = draft.program();
-    if (program.earlierRuns().isEmpty() && program.startPoint().scope().predecessors().isEmpty()) {
+    if (program.earlierRuns().isEmpty()) {
       return draft;
     }
     var warnings = new ArrayList<>(draft.warnings());
@@ -161,7 +197,7 @@ public record NewSource(
                 + " owe. If they get it suspended again, resume it with larger `quotas`, or %s")
             .formatted(
                 name,
-                program.earlierRuns().isEmpty()
+                outlasting(program, covered).equals(program.earlierRuns())
                     ? "give those rows up: make this call again with `handover=false`"
                     : "remove it and add the new rules with a `start`"));
     return new RunPlanner.Draft(program, List.copyOf(warnings));

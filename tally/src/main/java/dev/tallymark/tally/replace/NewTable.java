@@ -3,8 +3,10 @@ package dev.tallymark.tally.replace;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -51,7 +53,7 @@ public record NewTable(
   public boolean concerns(Deployment program, RunPlanner planner) {
     return new Timeline(program.history())
         .periods().stream()
-            .filter(period -> period.tenure().until() > at.orElse(Time.NEVER))
+            .filter(period -> period.replacedAt() > at.orElse(Time.NEVER))
             .anyMatch(period -> planner.reads(period.version()).contains(relation()));
   }
 
@@ -77,13 +79,37 @@ public record NewTable(
   @Override
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
     StaticTable table = table(time, fleet).orElseThrow();
+    Deployment program = subject.program();
+    Fleet with = fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(table));
+    var timeline = new Timeline(program.history());
+    List<ProgramVersion> made =
+        timeline.versionsFor(table, version -> planner.reads(version).contains(relation()));
     return planner.plan(
-        subject.program(),
-        new Timeline(subject.program().history())
-            .with(table, version -> planner.reads(version).contains(relation())),
+        program,
+        divider ->
+            timeline.with(fromStart(made, program.requestedStart().start(), divider, planner)),
         subject.healthy(),
         Math.min(subject.covered(), time),
-        fleet.with(fleet.version(), fleet.programs(), fleet.revisions().with(table)));
+        with);
+  }
+
+  /** If the table begins by the program's start, the program begins as if it were deployed now. */
+  private static List<ProgramVersion> fromStart(
+      List<ProgramVersion> made, long start, VersionDivider divider, RunPlanner planner) {
+    List<ProgramVersion> early = made.stream().filter(one -> one.from() <= start).toList();
+    if (early.isEmpty()) {
+      return made;
+    }
+    ProgramVersion text = renumbered(early.getLast(), made.getFirst().number());
+    var versions = new ArrayList<>(divider.beginning(text, planner.reads(text), start));
+    for (ProgramVersion later : made.subList(early.size(), made.size())) {
+      versions.add(renumbered(later, versions.getLast().number() + 1));
+    }
+    return versions;
+  }
+
+  private static ProgramVersion renumbered(ProgramVersion one, int number) {
+    return one.withTables(number, one.from(), one.tables(), one.author(), one.madeAt());
   }
 
   private boolean isReadBy(Deployment run) {

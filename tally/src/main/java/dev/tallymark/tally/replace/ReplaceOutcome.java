@@ -13,7 +13,7 @@ public sealed interface ReplaceOutcome {
   /**
    * The new versions give the answers after this time.
    *
-   * @param warnings name the rows that can fall between the old versions and the new
+   * @param warnings say what an old version cannot decide, or may be suspended for
    */
   record Done(long at, List<String> programs, List<String> warnings) implements ReplaceOutcome {
     public Done(long at, List<String> programs) {

@@ -200,7 +200,7 @@ public final class Replacements {
    * back once.
    */
   public void goBack(Deployment program, long progress, Consumer<Catalog.Outcome> done) {
-    if (progress >= program.versionRuns().getFirst().resumedFrom()) {
+    if (progress == new RunCoverage(program).endOfGapAt(progress)) {
       done.accept(Catalog.Outcome.UNKNOWN);
       return;
     }
@@ -215,8 +215,8 @@ public final class Replacements {
         context.genesis(),
         planner -> planner.planLostVersions(program, progress, batch, fleet),
         draft -> {
-          if (draft.versionRuns().getFirst().resumedFrom()
-              >= program.versionRuns().getFirst().resumedFrom()) {
+          if (new RunCoverage(draft).endOfGapAt(progress)
+              >= new RunCoverage(program).endOfGapAt(progress)) {
             done.accept(Catalog.Outcome.REFUSED); // the versions before these are forgotten
 
             return;

@@ -2,13 +2,13 @@ package dev.tallymark.tally.replace;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.lookback.Boundary;
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.ClockBounds;
+import dev.tallymark.analyzer.lookback.EmbeddedVersions;
 import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.lookback.SchemaGrowth;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
@@ -44,8 +44,10 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +59,7 @@ final class RunPlanner {
   /** The draft of a program, or why there is none. */
   sealed interface Verdict {}
 
-  /** {@code warnings} name the rows that can fall between its versions. */
+  /** {@code warnings} are for whoever asked for the change. */
   record Draft(Deployment program, List<String> warnings) implements Verdict {}
 
   record Failure(String reason) implements Verdict {}
@@ -67,9 +69,6 @@ final class RunPlanner {
 
   /** A start makes a program costlier to plan than the draft that was accepted. */
   private static final long STEPS = 3L * CompileBudget.STEPS;
-
-  private static final String BESIDE_EARLIER_RULES =
-      ", beside the earlier rules for the rows that those were still waiting on";
 
   private static final String HOW_TO_GIVE_UP =
       ". To give those rows up, replace the program with `handover=false`, even by the same text";
@@ -133,19 +132,110 @@ final class RunPlanner {
 
   /**
    * @param program gives the name, the lane and the requested start
+   * @param versions makes the program's versions, of which the new ones need no division yet
    * @param running the runs that may go on
    * @param covered a progress that needs no run, since two nodes have saved its answers
    */
   Verdict plan(
-      Deployment program, Timeline timeline, List<Deployment> running, long covered, Fleet fleet) {
+      Deployment program,
+      Function<VersionDivider, Timeline> versions,
+      List<Deployment> running,
+      long covered,
+      Fleet fleet) {
     long start = Math.max(covered, program.requestedStart().start());
+    return withDivider(
+        program,
+        fleet,
+        divider -> planChange(program, versions.apply(divider), divider, running, start, fleet));
+  }
+
+  private Verdict planChange(
+      Deployment program,
+      Timeline undivided,
+      VersionDivider divider,
+      List<Deployment> running,
+      long start,
+      Fleet fleet) {
+    Predicate<ProgramVersion> isNew =
+        version ->
+            program.id() == Deployment.NO_ID || version.number() > program.tenure().version();
+    boolean givesUp =
+        undivided.versions().stream().filter(isNew).anyMatch(ProgramVersion::givesUpEarlier);
+    long firstEmbedded = givesUp ? Time.FOR_EVER : firstEmbeddedChange(program, start);
+    if (firstEmbedded <= undivided.periods().getFirst().tenure().from()) {
+      return new Failure(
+          "its stored plan still owes rows of rules or tables from before its oldest version"
+              + HOW_TO_GIVE_UP);
+    }
+    Timeline timeline =
+        divider.divided(undivided, isNew.or(version -> version.from() >= firstEmbedded));
     List<Timeline.Period> owing = owing(timeline, start);
     if (owing.size() > MAX_RUNS) {
+      long inForce = owing.stream().filter(period -> start < period.replacedAt()).count();
       return new Failure(
-          "%d versions of it would run at once, and %d may. Give a later `start`"
-              .formatted(owing.size(), MAX_RUNS));
+          "%d versions of it would run at once, and %d may".formatted(owing.size(), MAX_RUNS)
+              + (inForce > MAX_RUNS
+                  ? ". Give a later `start`"
+                  : ", since earlier ones may still be waiting on rows" + wayOut(program)));
     }
-    return asBefore(program, () -> planRuns(program, timeline, owing, running, start, fleet));
+    Verdict verdict = planRuns(program, timeline, divider, owing, running, start, fleet);
+    return verdict instanceof Draft(Deployment draft, _)
+        ? new Draft(draft, warnings(program, timeline, isNew, divider))
+        : verdict;
+  }
+
+  /** The versions that a stored plan evaluates beside its own get runs when that plan goes. */
+  private static long firstEmbeddedChange(Deployment program, long start) {
+    return program
+        .runs()
+        .flatMap(run -> run.startPoint().scope().after(start).embedded().stream())
+        .mapToLong(EmbeddedVersions::firstChange)
+        .min()
+        .orElse(Time.FOR_EVER);
+  }
+
+  private static List<String> warnings(
+      Deployment program,
+      Timeline timeline,
+      Predicate<ProgramVersion> isNew,
+      VersionDivider divider) {
+    var warnings = new ArrayList<String>();
+    List<Timeline.Period> periods = timeline.periods();
+    for (int i = 1; i < periods.size(); i++) {
+      Timeline.Period old = periods.get(i - 1);
+      ProgramVersion next = periods.get(i).version();
+      for (String output : isNew.test(next) ? divider.unboundedJoins(old) : List.<String>of()) {
+        warnings.add(
+            ("`%s`: nothing bounds the time between the facts that version %d joins for `%s`, so it"
+                    + " uses only those up to %d. A row that also needs a later fact comes only if version %d derives it")
+                .formatted(
+                    program.name(),
+                    old.version().number(),
+                    output,
+                    next.dividedAt().get(output),
+                    next.number()));
+      }
+    }
+    return List.copyOf(warnings);
+  }
+
+  private Verdict withDivider(
+      Deployment program, Fleet fleet, Function<VersionDivider, Verdict> work) {
+    try {
+      return asBefore(program, () -> work.apply(dividerOf(program, fleet.revisions())));
+    } catch (VersionDivider.Refused refused) {
+      return new Failure(
+          refused.getMessage() + ", and it may still be waiting on rows" + wayOut(program));
+    }
+  }
+
+  private VersionDivider dividerOf(Deployment program, Revisions revisions) {
+    return new VersionDivider(
+        genesis, tableBounds, revisions, program.requestedStart().firstFact());
+  }
+
+  private static String wayOut(Deployment program) {
+    return program.id() == Deployment.NO_ID ? HOW_TO_BEGIN : HOW_TO_GIVE_UP;
   }
 
   /**
@@ -154,18 +244,31 @@ final class RunPlanner {
    * follow.
    */
   Verdict planLostVersions(Deployment program, long progress, int batch, Fleet fleet) {
-    var timeline = new Timeline(program.fullHistory(fleet.revisions()));
+    return withDivider(
+        program, fleet, divider -> planLostVersions(program, divider, progress, batch, fleet));
+  }
+
+  private Verdict planLostVersions(
+      Deployment program, VersionDivider divider, long progress, int batch, Fleet fleet) {
+    Set<Integer> stored =
+        program.history().stream().map(ProgramVersion::number).collect(Collectors.toSet());
+    Timeline timeline =
+        divider.divided(
+            new Timeline(program.fullHistory(fleet.revisions())),
+            version -> !stored.contains(version.number()));
     List<Deployment> running = program.versionRuns();
     Set<Integer> haveRuns =
         running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
     long start = Math.max(progress, program.requestedStart().start());
     var chosen = new ArrayList<Timeline.Period>();
     for (Timeline.Period period : owing(timeline, start)) {
-      if (chosen.size() < batch || haveRuns.contains(period.version().number())) {
+      if (chosen.size() < batch
+          || period.tenure().from() <= start
+          || haveRuns.contains(period.version().number())) {
         chosen.add(period);
       }
     }
-    return asBefore(program, () -> planRuns(program, timeline, chosen, running, start, fleet));
+    return planRuns(program, timeline, divider, chosen, running, start, fleet);
   }
 
   /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
@@ -216,34 +319,6 @@ final class RunPlanner {
         .value();
   }
 
-  /** Empty if this build cannot analyze the rules. */
-  Optional<Lineage.Legacy> legacyOf(
-      Timeline.Period old, ProgramVersion next, boolean isBeforeStart, Revisions revisions) {
-    var source = new Source("program", next.source());
-    return bounded(
-            source,
-            3 * STEPS,
-            () ->
-                withTables(old.version())
-                    .then(
-                        before ->
-                            withTables(next)
-                                .then(
-                                    after -> {
-                                      var boundary =
-                                          new Boundary(before, after, old.tenure().until());
-                                      Boundary.TableRanges ranges = tableBounds.in(revisions);
-                                      long settledBy =
-                                          isBeforeStart
-                                              ? boundary.settledForLaterTables(ranges)
-                                              : boundary.settledBy(ranges);
-                                      return Result.of(
-                                          new Lineage.Legacy(settledBy, boundary.withGap()),
-                                          List.of());
-                                    })))
-        .value();
-  }
-
   /**
    * The latest time that any version of the program can wait for, with no fact or tick after a
    * time.
@@ -253,35 +328,69 @@ final class RunPlanner {
   }
 
   private long lastWaitOfAnyVersion(Deployment program, long newest, Revisions revisions) {
+    VersionDivider divider = dividerOf(program, revisions);
     long last = newest;
-    for (ProgramVersion version : program.fullHistory(revisions)) {
-      last =
-          Math.max(
-              last,
-              bounded(
-                      new Source(program.name(), version.source()),
-                      STEPS,
-                      () ->
-                          withTables(version)
-                              .then(
-                                  rules ->
-                                      Result.of(
-                                          Boundary.lastWaitOf(
-                                              rules, newest, tableBounds.in(revisions)),
-                                          List.of())))
-                  .value()
-                  .orElse(Time.FOR_EVER));
-      if (last == Time.FOR_EVER) {
-        break;
+    try {
+      for (ProgramVersion version : program.fullHistory(revisions)) {
+        last = last == Time.FOR_EVER ? last : Math.max(last, divider.lastWait(version, newest));
       }
+      return last;
+    } catch (VersionDivider.Refused _) {
+      return Time.FOR_EVER;
     }
-    return last;
   }
 
-  private Result<Analysis> withTables(ProgramVersion version) {
-    var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
-    return Language.check(schemaOf(version), new Source("program", version.source()))
-        .then(program -> Analyzer.analyze(ScopedProgram.of(program, scope)));
+  /** The question that tells when a replaced run's last wait ends, if its facts are all kept. */
+  Optional<EndlessRuns.Probe> probeOfLastWait(Deployment run, Fleet fleet) {
+    RunScope scope = run.startPoint().scope();
+    var source = new Source(run.name(), run.source());
+    Supplier<Result<EndlessRuns.Probe>> passes =
+        () ->
+            Language.check(genesis.atRevision(run.schemaRevision()).schema(), source)
+                .then(Analyzer::analyze)
+                .then(
+                    rules ->
+                        new Result<>(
+                            new ClockBounds(
+                                    rules, tableBounds.in(fleet.revisions(), scope.tables()))
+                                .lastWaitQuestion(scope.stretches()),
+                            List.of()))
+                .then(
+                    question ->
+                        probe(
+                            run,
+                            question,
+                            new Layout.Fleet(fleet.shards().size(), run.options().localWork())));
+    return asBefore(
+            fleet.programs().getOrDefault(run.name(), run),
+            () -> bounded(source, CompiledProgram.STEPS_FOR_A_VERSION, passes))
+        .value()
+        .filter(
+            probe ->
+                MissingFacts.ofRun(fleet, run.origin(), probe.compiled().lookBack().earliest())
+                    .isEmpty());
+  }
+
+  private static Result<EndlessRuns.Probe> probe(
+      Deployment run, ClockBounds.LastWaitQuestion question, Layout layout) {
+    var scope = new RunScope(Time.FOR_EVER, run.startPoint().scope().tables(), List.of());
+    var start = new StartPoint(Time.NEVER, run.startPoint().since(), scope);
+    return QuestionPlan.ofProbe(question.rules(), layout, start, Time.NEVER)
+        .then(
+            plan ->
+                CompiledProgram.of(
+                        new Source(run.name(), ""),
+                        plan.compiled().plan(),
+                        plan.compiled().lookBack())
+                    .then(
+                        stored ->
+                            Result.of(
+                                new EndlessRuns.Probe(
+                                    stored,
+                                    plan.compiled().plan().stages().size(),
+                                    question.through(),
+                                    question.atLeast()),
+                                List.of())));
   }
 
   private static List<Timeline.Period> owing(Timeline timeline, long start) {
@@ -293,110 +402,92 @@ final class RunPlanner {
   private Verdict planRuns(
       Deployment program,
       Timeline timeline,
+      VersionDivider divider,
       List<Timeline.Period> owing,
       List<Deployment> running,
       long start,
       Fleet fleet) {
     var runs = new ArrayList<Deployment>();
-    var warnings = new ArrayList<String>();
-    var lineage = new Lineage(program, timeline, start, fleet.revisions(), this);
+
     for (Timeline.Period period : owing) {
       long from = Math.min(Math.max(start, period.tenure().from()), LookBack.LAST_CLOCK);
       Verdict verdict =
           running.stream()
-              .filter(run -> mayGoOn(run, period, from))
+              .filter(run -> mayGoOn(run, period, divider, from))
               .findFirst()
               .<Verdict>map(
                   run -> new Draft(run.forDepots().withTenure(period.tenure()), List.of()))
-              .orElseGet(() -> newRun(program, lineage, period, from, fleet));
-      if (!(verdict instanceof Draft(Deployment run, List<String> itsWarnings))) {
+              .orElseGet(() -> newRun(program, divider, period, from, fleet));
+      if (!(verdict instanceof Draft(Deployment run, _))) {
         return verdict;
       }
       runs.add(run);
-      warnings.addAll(itsWarnings);
-      lineage.passOn(run);
     }
     int oldestRunning = runs.stream().mapToInt(run -> run.tenure().version()).min().orElseThrow();
     List<ProgramVersion> history =
         TableVersions.omit(timeline.versions(), oldestRunning, fleet.revisions());
-    return new Draft(
-        Deployment.of(runs, history, fleet.revisions().tables().size()),
-        warnings.stream().distinct().toList());
+    return new Draft(Deployment.of(runs, history, fleet.revisions().tables().size()), List.of());
   }
 
   /**
    * A run whose stamps are not exact may already have hidden an early derivation behind a late one.
    */
-  private boolean mayGoOn(Deployment run, Timeline.Period period, long from) {
+  private boolean mayGoOn(
+      Deployment run, Timeline.Period period, VersionDivider divider, long from) {
+    StartPoint planned = run.startPoint();
     return run.tenure().version() == period.tenure().version()
-        && run.startPoint().start() <= from
+        && planned.start() <= from
+        && planned.scope().after(from).embedded().isEmpty()
         && (run.tenure().equals(period.tenure())
-            || (run.startPoint().scope().predecessors().isEmpty()
-                && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()));
+            || (period.tenure().until() < run.tenure().until()
+                && traitsOf(period.version()).filter(Traits::exactStamps).isPresent()))
+        // A run that was resumed has kept the guards of its version's beginning.
+        && LongStream.of(planned.start(), period.tenure().from())
+            .mapToObj(start -> divider.scopeOf(period, start, List.of()).stretches())
+            .anyMatch(planned.scope().stretches()::equals);
   }
 
   private Verdict newRun(
-      Deployment program, Lineage lineage, Timeline.Period period, long from, Fleet fleet) {
+      Deployment program, VersionDivider divider, Timeline.Period period, long from, Fleet fleet) {
     ProgramVersion version = period.version();
-    Predecessors predecessors = lineage.before(period, from);
-    var scope =
-        new RunScope(
-            period.tenure().until(),
-            version.tables(),
-            outputOrder(program),
-            predecessors.chosen(),
-            predecessors.toCompareWith(
-                lineage.beforeStart(), period.tenure().from(), from, fleet.revisions()));
-    StartPoint asked = program.requestedStart();
-    StartPoint startPoint =
-        new StartPoint(from, asked.since(), scope).ofVersionFrom(lineage.beginningOf(period));
+    RunScope scope = divider.scopeOf(period, from, outputOrder(program));
+    var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
     var source = new Source(program.name(), version.source());
     var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
     Result<CompiledProgram> result =
         bounded(
             source,
             Math.max(STEPS, CompiledProgram.stepsFor(startPoint)),
-            () ->
-                CompiledProgram.compile(
-                    genesis, version.schemaRevision(), layout, source, startPoint));
-    String wayOut = program.id() == Deployment.NO_ID ? HOW_TO_BEGIN : HOW_TO_GIVE_UP;
-    boolean ends = period.tenure().until() != Time.FOR_EVER;
+            () -> CompiledProgram.compile(schemaOf(version), layout, source, startPoint));
+    long until = period.tenure().until();
+    boolean outlasts = period.replacedAt() < until;
+    String wayOut = outlasts ? wayOut(program) : "";
     String subject =
-        ends
-            ? "version %d must be evaluated from %s to %d"
-                .formatted(version.number(), timeText(from), period.tenure().until())
-            : "the new version must be evaluated from " + timeText(from);
+        period.replacedAt() == Time.FOR_EVER
+            ? "the new version must be evaluated from " + timeText(from)
+            : "version %d must be evaluated from %s %s%s"
+                .formatted(
+                    version.number(),
+                    timeText(from),
+                    until == Time.FOR_EVER ? "on" : "to " + until,
+                    outlasts ? ", for the rows that it is still waiting on" : "");
     if (!(result.value().orElse(null) instanceof CompiledProgram compiled)) {
       return new Failure(
           subject
-              + (scope.predecessors().isEmpty() ? "" : BESIDE_EARLIER_RULES)
               + ", which cannot be planned"
-              + result.diagnostics().stream()
-                  .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
-                  .findFirst()
-                  .map(it -> ": " + it.message())
-                  .orElse("")
-              + (lacksSchema(result) && !fitsLaterSchema(version, program)
-                  ? NewSource.OTHER_MEANING
-                  : "")
-              + (scope.predecessors().isEmpty() || lacksSchema(result) ? "" : wayOut));
+              + firstError(result)
+              + (scope.stretches().isEmpty() ? wayOut : wayOut(program)));
     }
     if (fleet.revisions().hasDroppedAny(compiled.lookBack().startPoint().scope().allTables())) {
       return new Failure(
           subject + ", and a table of that time has expired with its facts. Give a later `start`");
     }
     long since = compiled.lookBack().earliest();
-    boolean takesOver = !compiled.lookBack().startPoint().scope().predecessors().isEmpty();
     if (MissingFacts.ofRun(fleet, program.origin(), since).orElse(null)
         instanceof MissingFacts missing) {
       return new Failure(
-          "%s%s, which reads the facts from %s on, but those %s%s"
-              .formatted(
-                  subject,
-                  takesOver ? BESIDE_EARLIER_RULES : "",
-                  timeText(since),
-                  missing.describe(),
-                  takesOver ? wayOut : ""));
+          "%s, which reads the facts from %s on, but those %s%s"
+              .formatted(subject, timeText(since), missing.describe(), wayOut));
     }
     ProgramOptions options =
         ProgramOptions.DEFAULT
@@ -416,20 +507,7 @@ final class RunPlanner {
                 0,
                 options)
             .withTenure(period.tenure()),
-        lineage.warnings(period, from));
-  }
-
-  private static boolean lacksSchema(Result<?> refused) {
-    return refused.diagnostics().stream()
-        .anyMatch(it -> it.message().equals(Compiler.OLDER_SCHEMA));
-  }
-
-  private boolean fitsLaterSchema(ProgramVersion version, Deployment program) {
-    var source = new Source(program.name(), version.source());
-    Schema later = genesis.atRevision(program.latestSchemaRevision()).schema();
-    return bounded(source, STEPS, () -> SchemaGrowth.keepsMeaning(source, schemaOf(version), later))
-        .value()
-        .orElse(false);
+        List.of());
   }
 
   private List<String> outputOrder(Deployment program) {
@@ -471,13 +549,21 @@ final class RunPlanner {
   }
 
   /** A program that breaks the compiler breaks only its own request. */
-  private static <T> Result<T> bounded(Source source, long steps, Supplier<Result<T>> work) {
+  static <T> Result<T> bounded(Source source, long steps, Supplier<Result<T>> work) {
     try {
       return new CompileBudget(steps, () -> {}).limit(source, work);
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", source.name(), bug);
       return Result.refused(List.of());
     }
+  }
+
+  static String firstError(Result<?> refused) {
+    return refused.diagnostics().stream()
+        .filter(it -> it.severity() == Diagnostic.Severity.ERROR)
+        .findFirst()
+        .map(it -> ": " + it.message())
+        .orElse("");
   }
 
   private static String timeText(long time) {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
@@ -8,6 +9,7 @@ import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -15,28 +17,86 @@ import java.util.function.Predicate;
 
 /** A program's versions, as they share out event time. A later one overrides from its time on. */
 public record Timeline(List<ProgramVersion> versions) {
-  /** A version, and the answers that are left to it. */
-  public record Period(ProgramVersion version, Tenure tenure) {}
+  /**
+   * A version, and the answers that are left to it.
+   *
+   * @param replacedAt when the next version begins
+   * @param end the division with which that one does
+   */
+  public record Period(ProgramVersion version, Tenure tenure, long replacedAt, Division end) {}
 
   /** In the order of time. A version that was overridden before it began has none. */
   public List<Period> periods() {
     var periods = new ArrayList<Period>();
-    long until = Time.FOR_EVER;
+    long replacedAt = Time.FOR_EVER;
+    long givenUpAt = Time.FOR_EVER;
+    Division end = Division.NONE;
     for (ProgramVersion version : versions.reversed()) {
-      if (version.from() < until) {
-        periods.add(new Period(version, new Tenure(version.number(), version.from(), until)));
-        until = version.from();
+      if (version.from() < replacedAt) {
+        long until = Math.max(replacedAt, Math.min(end.previousUntil(), givenUpAt));
+        periods.add(
+            new Period(
+                version, new Tenure(version.number(), version.from(), until), replacedAt, end));
+        replacedAt = version.from();
+        end = version.division();
+        givenUpAt = Math.min(givenUpAt, end.olderUntil());
       }
     }
     return periods.reversed();
+  }
+
+  /** The version that has begun last by a time, or else the first. */
+  public ProgramVersion inForceAfter(long time) {
+    return periods().stream()
+        .filter(period -> time < period.replacedAt())
+        .findFirst()
+        .orElseThrow()
+        .version();
+  }
+
+  /** With a replaced version whose last wait has been found. */
+  Timeline ending(int version, long lastWait) {
+    ProgramVersion next =
+        periods().stream()
+            .map(Period::version)
+            .filter(one -> one.number() > version)
+            .findFirst()
+            .orElseThrow();
+    ProgramVersion changed = next.withDivision(next.division().withLastWait(lastWait));
+    return new Timeline(versions.stream().map(one -> one.equals(next) ? changed : one).toList());
+  }
+
+  /** The last stamp of the versions before the oldest that is remembered, if there were any. */
+  long forgottenUntil() {
+    if (versions.getFirst().number() == 1 || periods().getFirst().tenure().from() == Time.NEVER) {
+      return Time.NEVER;
+    }
+    var withForgotten = new Timeline(List.of(ProgramVersion.ofText("", 0))).with(versions);
+    return withForgotten.periods().getFirst().tenure().until();
+  }
+
+  /** What a version has given up stays so, even if another takes its place at the same time. */
+  Timeline with(List<ProgramVersion> later) {
+    var givenUp = new HashMap<Long, Division>();
+    periods().stream()
+        .map(Period::version)
+        .filter(ProgramVersion::givesUpEarlier)
+        .forEach(version -> givenUp.put(version.from(), version.division()));
+    var all = new ArrayList<>(versions);
+    for (ProgramVersion version : later) {
+      all.add(
+          version.division().equals(Division.NONE)
+              ? version.withDivision(givenUp.getOrDefault(version.from(), Division.NONE))
+              : version);
+    }
+    return new Timeline(List.copyOf(all));
   }
 
   /**
    * With a new source, and a further version of it at each later change of a table that it reads.
    */
   Timeline with(ProgramVersion first, Set<String> reads, Revisions revisions) {
-    var all = new ArrayList<>(versions);
-    all.add(first);
+    var all = new ArrayList<>(List.of(first));
     List<StaticTable> later =
         reads.stream()
             .flatMap(relation -> revisions.tablesOf(relation).stream())
@@ -50,29 +110,28 @@ public record Timeline(List<ProgramVersion> versions) {
         all.add(first.withTables(number, table.from(), tables, table.author(), first.madeAt()));
       }
     }
-    return new Timeline(List.copyOf(all));
+    return with(all);
   }
 
-  /** With a new table from its time on. It stays as it is if no version from then on reads it. */
-  Timeline with(StaticTable table, Predicate<ProgramVersion> readsIt) {
-    var all = new ArrayList<>(versions);
+  /** The versions that a new table makes. There is none if no version from then on reads it. */
+  List<ProgramVersion> versionsFor(StaticTable table, Predicate<ProgramVersion> readsIt) {
+    var made = new ArrayList<ProgramVersion>();
     for (Period period : periods()) {
       ProgramVersion old = period.version;
-      if (period.tenure.until() > table.from()
-          && (all.size() > versions.size() || readsIt.test(old))) {
+      if (period.replacedAt > table.from() && (!made.isEmpty() || readsIt.test(old))) {
         var tables = new ArrayList<>(old.tables().values());
         if (readsIt.test(old)) {
           tables.add(table.rows().name());
         }
-        all.add(
+        made.add(
             old.withTables(
-                all.getLast().number() + 1,
+                versions.getLast().number() + 1 + made.size(),
                 Math.max(old.from(), table.from()),
                 RunScope.byRelation(tables),
                 table.author(),
                 table.madeAt()));
       }
     }
-    return new Timeline(List.copyOf(all));
+    return made;
   }
 }

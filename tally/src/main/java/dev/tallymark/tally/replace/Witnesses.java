@@ -17,7 +17,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +30,6 @@ public final class Witnesses {
   private static final long FENCE_ROUND_MILLIS = 50;
   private static final long FENCE_PATIENCE_MILLIS = 3_000;
   private static final long START_ROUND_MILLIS = 500;
-  private static final long ROLL_CALL_MILLIS = 1_000;
 
   private final Host host;
   private final Catalog catalog;
@@ -150,48 +148,6 @@ public final class Witnesses {
           .after(
               roundMillis,
               () -> askAwaited(name, awaited, withContents, roundMillis, left - 1, done));
-    }
-  }
-
-  /**
-   * Calls back once every tally node, and both members of each open site, have replied. Builds
-   * before version 3 of the wire format never do, so it tells when an upgrade from those is over.
-   */
-  public void awaitEveryNode(Runnable then) {
-    await(
-        () ->
-            Stream.concat(
-                catalog.current().tallies().stream(),
-                openSites().stream().flatMap(Witnesses::members)),
-        then);
-  }
-
-  /** The same for the members of one site, which need not be open. */
-  public void awaitSite(String depot, Runnable then) {
-    await(
-        () ->
-            Stream.ofNullable(catalog.current().sites().get(depot))
-                .filter(site -> !site.isWrittenOff())
-                .flatMap(Witnesses::members),
-        then);
-  }
-
-  private void await(Supplier<Stream<String>> nodes, Runnable then) {
-    long name = host.random().nextLong();
-    var heard = new HashSet<String>();
-    rounds.put(name, (from, _) -> heard.add(from));
-    askEveryNode(name, nodes, heard, then);
-  }
-
-  private void askEveryNode(
-      long name, Supplier<Stream<String>> nodes, Set<String> heard, Runnable then) {
-    List<String> unheard = nodes.get().filter(node -> !heard.contains(node)).toList();
-    if (unheard.isEmpty()) {
-      rounds.remove(name);
-      then.run();
-    } else {
-      unheard.forEach(node -> ask(node, name, false));
-      host.clock().after(ROLL_CALL_MILLIS, () -> askEveryNode(name, nodes, heard, then));
     }
   }
 

@@ -91,9 +91,10 @@ record Probes(
     Optional<DepotLogs> logs = Optional.empty();
     while (logs.isEmpty() && !enough.test(rows)) {
       Question.Batch batch = run.next();
-      batch
-          .answers()
-          .forEach(answer -> rows.add(answer.relation().name(), rowOf(answer), answer.stamp()));
+      batch.answers().stream()
+          .filter(answer -> answer.stamp() <= facts.scope().until())
+          .forEachOrdered(
+              answer -> rows.add(answer.relation().name(), rowOf(answer), answer.stamp()));
       if (batch.state() instanceof Question.Complete complete) {
         logs = complete.logs();
       }

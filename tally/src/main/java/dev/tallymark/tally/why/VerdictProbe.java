@@ -77,6 +77,12 @@ final class VerdictProbe {
     return program;
   }
 
+  /** The same without the candidates. */
+  Program programOfAnswers() {
+    return new Program(
+        program.schema(), program.relations(), program.rules(), List.copyOf(answers));
+  }
+
   boolean isDerived(ProbeRows rows) {
     return answers.stream().anyMatch(output -> rows.count(output) > 0);
   }

@@ -3,6 +3,7 @@ package dev.tallymark.tally.why;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
@@ -21,12 +22,14 @@ import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.replace.Timeline;
+import dev.tallymark.tally.replace.VersionDivider;
 import dev.tallymark.tally.why.Explanation.Verdict;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -106,32 +109,44 @@ public final class Why {
         .orElseGet(() -> byAForgottenVersion(output, answers, log.version()));
   }
 
-  /** A row is ruled out only if every version that has yet to reach its end rules it out. */
+  /**
+   * A row is ruled out only if no version that has yet to reach its end can give it. Where one
+   * derives it from facts that are not its own, the verdict is that of the version before.
+   */
   private Explanation probeEachVersion(
       Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
-    Explanation newest = probe(output, row, log);
-    if (!isRuledOut(newest)) {
-      return newest;
-    }
-    for (Timeline.Period period :
-        new Timeline(deployment.fullHistory(fleet.revisions())).periods()) {
-      long end = period.tenure().until();
-      if (end != Time.FOR_EVER
-          && Math.max(log.progress(), deployment.requestedStart().start()) < end) {
-        var earlier = new Why(caller, deployment, period.version());
-        Explanation found = earlier.probe(output, row, log);
-        if (earlier.derivedAt > end) {
-          throw new QuestionFailed(
-              QuestionFailed.Kind.UNAVAILABLE,
-              "Version %d derives this row, but perhaps only after its end at %d. Ask again when `progress` has passed that."
-                  .formatted(period.version().number(), end));
+    long progress = Math.max(log.progress(), deployment.requestedStart().start());
+    Optional<Explanation> ruledOut = Optional.empty();
+    // Present while the last version that was asked leaves the row, of this stamp, to another.
+    OptionalLong leftAt = OptionalLong.empty();
+    List<Timeline.Period> periods =
+        new Timeline(deployment.fullHistory(fleet.revisions())).periods();
+    for (Timeline.Period period : periods.reversed()) {
+      boolean isNewest = period.replacedAt() == Time.FOR_EVER;
+      boolean isItsTime = period.tenure().from() < leftAt.orElse(Time.NEVER);
+      if (isNewest || isItsTime || progress < period.tenure().until()) {
+        Why why = isNewest ? this : new Why(caller, deployment, period.version());
+        Optional<Explanation> found = why.probe(period, output, row, log);
+        if (found.isPresent() && !isRuledOut(found.get())) {
+          return found.get();
         }
-        if (!isRuledOut(found)) {
-          return found;
+        if (found.isEmpty() && ruledOut.isEmpty()) {
+          leftAt = OptionalLong.of(why.derivedAt);
+        } else if (isItsTime) {
+          leftAt = OptionalLong.empty();
         }
+        ruledOut = ruledOut.or(() -> found);
       }
     }
-    return newest;
+    return ruledOut.orElseThrow(
+        () ->
+            periods.getFirst().tenure().from() == Time.NEVER
+                ? new QuestionFailed(
+                    QuestionFailed.Kind.REFUSED,
+                    "Each version derives this row only from facts that belong to another, so it is not among the answers.")
+                : new QuestionFailed(
+                    QuestionFailed.Kind.EXPIRED,
+                    "This row is of the time of a version that is no longer remembered."));
   }
 
   private static boolean isRuledOut(Explanation explanation) {
@@ -139,7 +154,9 @@ public final class Why {
         || explanation.verdict() == Verdict.NO_CANDIDATE;
   }
 
-  private Explanation probe(Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
+  /** Empty if this version derives the row, but by no derivation that is its to give. */
+  private Optional<Explanation> probe(
+      Timeline.Period period, Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
     TickArithmetic ticks = ticks();
     var tree = new ProofTree(subject, ticks);
     List<List<Term>> answers;
@@ -148,8 +165,14 @@ public final class Why {
           probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row));
       caller.charge(probes.compute(() -> guessesOf(probe)));
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
-      Predicate<ProbeRows> enough =
-          rows -> isDerivedByThisVersion(probe, rows) || rows.size() > MAX_VERDICT_ROWS;
+      RunScope scope = scopeOf(period);
+      Optional<Stretch> stretch = Optional.ofNullable(scope.stretches().get(output.name()));
+      Predicate<ProbeRows> isItsOwn =
+          rows ->
+              stretch.isEmpty()
+                  && probe.isDerived(rows)
+                  && period.tenure().includes(probe.stamp(rows));
+      Predicate<ProbeRows> enough = rows -> isItsOwn.test(rows) || rows.size() > MAX_VERDICT_ROWS;
       Optional<QuestionFailed> looseTicks = Optional.empty();
       Probes.Outcome ran;
       try {
@@ -163,10 +186,15 @@ public final class Why {
       }
       Probes.Outcome outcome = ran;
       answers = probe.answers(outcome.rows());
-      if (!answers.isEmpty() && !isDerivedByThisVersion(probe, outcome.rows())) {
-        return byEarlierVersion(probe, probe.stamp(outcome.rows()), output, row, log);
-      }
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
+      if (!answers.isEmpty() && !isItsOwn.test(outcome.rows())) {
+        ProbeRows own = ownAnswers(probe, scope, stretch, looseTicks.isPresent());
+        if (!probe.isDerived(own)) {
+          return Optional.empty();
+        }
+        answers = probe.answers(own);
+        derivedAt = probe.stamp(own);
+      }
       if (!answers.isEmpty()) {
         answers = confirmed(answers, output, log);
       } else {
@@ -187,7 +215,7 @@ public final class Why {
           if (isRuledOut(absent) && ticks.leavesOutLaterTicks()) {
             throw tooMany("ticks");
           }
-          return absent;
+          return Optional.of(absent);
         }
       }
     } catch (QuestionFailed failed) {
@@ -197,7 +225,7 @@ public final class Why {
         throw failed;
       }
     }
-    return derived(output, answers, tree);
+    return Optional.of(derived(output, answers, tree));
   }
 
   /** A probe lacks the facts of a site that is written off, which may have refuted its rows. */
@@ -222,57 +250,33 @@ public final class Why {
             QuestionFailed.Kind.REFUSED, doubt + " It is not among the answers that are kept.");
   }
 
-  /** This version derives the row in the time of an earlier one, whose rules decide it there. */
-  private Explanation byEarlierVersion(
-      VerdictProbe probe,
-      long stamp,
-      Relation output,
-      SortedMap<Integer, Term> row,
-      LoggedAnswers log) {
-    var earlier = new Why(caller, deployment, versionAt(stamp));
-    Explanation found = earlier.probe(output, row, log);
-    long end = earlier.end();
-    if (!isRuledOut(found) && earlier.derivedAt <= end) {
-      return found;
-    }
-    // The probe has shown only the derivation that it met first.
-    var fromItsTime = new StartPoint(version.from(), covered.since(), covered.scope());
-    ProbeRows later =
-        new Probes(caller, deployment, probes.source(), fromItsTime, probes.hidden())
-            .run(
-                probe.program(),
-                Time.NEVER,
-                rows -> probe.isDerived(rows) || rows.size() > MAX_VERDICT_ROWS)
-            .rows();
-    if (isDerivedByThisVersion(probe, later)) {
-      derivedAt = probe.stamp(later);
-      return derived(
-          output, confirmed(probe.answers(later), output, log), new ProofTree(subject, ticks()));
-    }
-    if (later.size() > MAX_VERDICT_ROWS) {
-      throw tooMany("candidates");
-    }
-    if (isRuledOut(found)) {
-      return found;
-    }
-    String between =
-        "Version %d derives this row only after its end at %d, and version %d before its beginning."
-            .formatted(earlier.version.number(), end, version.number());
-    throw log.progress() < earlier.derivedAt
-        ? new QuestionFailed(
-            QuestionFailed.Kind.UNAVAILABLE,
-            between + " Ask again when `progress` has passed " + earlier.derivedAt + ".")
-        : new QuestionFailed(
-            QuestionFailed.Kind.REFUSED, between + " It is not among the answers that are kept.");
+  /** The first probe has shown only the derivation that it met first. */
+  private ProbeRows ownAnswers(
+      VerdictProbe probe, RunScope scope, Optional<Stretch> stretch, boolean hasLooseTicks) {
+    Program rules = probe.programOfAnswers();
+    var stretches = new TreeMap<String, Stretch>();
+    stretch.ifPresent(own -> rules.outputs().forEach(output -> stretches.put(output, own)));
+    var own =
+        new StartPoint(
+            version.from(),
+            covered.since(),
+            new RunScope(scope.until(), scope.tables(), List.of(), stretches));
+    var guarded = new Probes(caller, deployment, probes.source(), own, probes.hidden());
+    return (hasLooseTicks
+            ? guarded.runWithLooseTicks(rules, Time.NEVER, probe::isDerived)
+            : guarded.run(rules, Time.NEVER, probe::isDerived))
+        .rows();
   }
 
-  private long end() {
-    return new Timeline(deployment.fullHistory(fleet.revisions()))
-        .periods().stream()
-            .filter(period -> period.version().number() == version.number())
-            .mapToLong(period -> period.tenure().until())
-            .findAny()
-            .orElse(Time.FOR_EVER);
+  private RunScope scopeOf(Timeline.Period period) {
+    var divider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
+    try {
+      return probes.ends().during(() -> divider.scopeOf(period, version.from(), List.of()));
+    } catch (VersionDivider.Refused refused) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "It is not known whose row this is, since " + refused.getMessage() + ".");
+    }
   }
 
   /**
@@ -284,22 +288,6 @@ public final class Why {
     var given = new LinkedHashSet<>(Guesses.of(probe.program()).atBlinded());
     own.atBlinded().forEach(given::remove);
     return new Guesses(List.of(), List.copyOf(given), own.openValues(), own.takesApart());
-  }
-
-  private boolean isDerivedByThisVersion(VerdictProbe probe, ProbeRows rows) {
-    return probe.isDerived(rows)
-        && (probe.stamp(rows) == Time.NEVER || probe.stamp(rows) > version.from());
-  }
-
-  private ProgramVersion versionAt(long stamp) {
-    return deployment.fullHistory(fleet.revisions()).reversed().stream()
-        .filter(other -> other.from() < stamp)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new QuestionFailed(
-                    QuestionFailed.Kind.EXPIRED,
-                    "This row is of the time of a version that is no longer remembered."));
   }
 
   private Explanation byAForgottenVersion(Relation output, List<List<Term>> answers, int number) {

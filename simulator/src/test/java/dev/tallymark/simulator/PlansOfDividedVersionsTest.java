@@ -2,9 +2,12 @@ package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.lookback.Predecessor;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.lookback.ClockBounds;
+import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
@@ -15,10 +18,11 @@ import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Two versions that are each accepted alone should have a plan in which one follows the other. */
-class PlansBesidePredecessorsTest {
+/** Two versions that are each accepted alone should each have a plan when one follows the other. */
+class PlansOfDividedVersionsTest {
   private static final Schema SCHEMA =
       Language.schema(new Source("schema", RandomCases.BLINDED_SCHEMA)).orElseThrow();
 
@@ -140,9 +144,7 @@ class PlansBesidePredecessorsTest {
         """;
     String next = rules.replace("u <= t + 1", "u <= t + 2").replace("v <= t + 4", "v <= t + 3");
     assertThat(refusals(next, StartPoint.BEGINNING)).isEmpty();
-    var predecessor = new Predecessor(rules, 0, RunScope.WHOLE.tables(), 25);
-    var start =
-        new StartPoint(25, OptionalLong.empty(), RunScope.WHOLE.after(List.of(predecessor)));
+    StartPoint start = startBetween(next, between(rules, Division.NONE, next, 25), Division.NONE);
     var source = new Source("p", next);
 
     assertThat(
@@ -158,9 +160,32 @@ class PlansBesidePredecessorsTest {
         throw new IllegalArgumentException("refused alone: " + alone);
       }
     }
-    var predecessor = new Predecessor(old, 0, RunScope.WHOLE.tables(), 25);
-    RunScope scope = RunScope.WHOLE.after(List.of(predecessor)).endingAt(until);
-    return refusals(next, new StartPoint(25, OptionalLong.empty(), scope));
+    Division first = between(old, Division.NONE, next, 25);
+    Division second = until == Time.FOR_EVER ? Division.NONE : between(next, first, old, until);
+    return Stream.concat(
+            refusals(old, startBetween(old, Division.NONE, first)).stream(),
+            refusals(next, startBetween(next, first, second)).stream())
+        .toList();
+  }
+
+  private static Division between(String old, Division before, String next, long at) {
+    return Division.between(bounds(old), before, bounds(next), at, Time.NEVER);
+  }
+
+  private static ClockBounds bounds(String text) {
+    return new ClockBounds(
+        Language.check(SCHEMA, new Source("p", text)).then(Analyzer::analyze).orElseThrow(),
+        TableRanges.UNKNOWN);
+  }
+
+  private static StartPoint startBetween(String text, Division begin, Division end) {
+    long from = begin.equals(Division.NONE) ? 20 : 25;
+    long until = end.equals(Division.NONE) ? Time.FOR_EVER : end.previousUntil();
+    return new StartPoint(
+        from,
+        OptionalLong.empty(),
+        new RunScope(
+            until, RunScope.WHOLE.tables(), List.of(), bounds(text).stretches(begin, from, end)));
   }
 
   private static List<String> refusals(String text, StartPoint startPoint) {

@@ -3,7 +3,6 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
@@ -23,8 +22,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** Rows that fall between versions come, however late the old rules derive them. */
-class LongHandoverTest {
+/** An old version decides its own candidates, however long that takes. */
+class LongWaitsAcrossVersionsTest {
   private static final String HEAD = ".decl o(parcel: symbol, at: time) .output o ";
   private static final String ARRIVED = "o(p, t) :- scan{parcel: p, at: t, status: \"arrive\"}";
 
@@ -32,7 +31,7 @@ class LongHandoverTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
-  void aRowThatTheOldRulesDeriveFromALaterFactIsHandedOver() {
+  void aRowThatTheOldRulesDeriveWithALaterFactStillComes() {
     Deployment program = ann.deploy("p", HEAD + ARRIVED + followedWithin("24h") + ".");
     fleet.scan("A", "d000", 10 * HOUR, "arrive");
     fleet.scan("departs too late", "d000", 10 * HOUR, "arrive");
@@ -40,7 +39,7 @@ class LongHandoverTest {
     fleet.scan("A", "d001", 30 * HOUR, "depart");
     fleet.scan("departs too late", "d001", 35 * HOUR, "depart");
 
-    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v2");
+    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v1");
   }
 
   @Test
@@ -51,7 +50,7 @@ class LongHandoverTest {
     assertThat(replace(HEAD + ARRIVED + ".", 20 * HOUR)).isEmpty();
     fleet.scan("A", "d001", 30 * HOUR, "depart");
 
-    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v2");
+    assertThat(rowsThrough(100 * HOUR, program)).containsExactly("A v1");
   }
 
   @Test
@@ -70,7 +69,7 @@ class LongHandoverTest {
     blinded.close(100 * HOUR, "d000", "d001");
     blinded.settle();
 
-    assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("A v2", "d000 v2");
+    assertThat(bob.rowsAt("t0", bob.now("p"))).containsExactlyInAnyOrder("A v1", "d000 v1");
   }
 
   @Test
@@ -129,7 +128,7 @@ class LongHandoverTest {
       replace(missing((60 + i) + "m"), (20 + i) * HOUR);
     }
 
-    assertThat(rowsThrough(200 * HOUR, program)).containsExactly("A v13");
+    assertThat(rowsThrough(200 * HOUR, program)).containsExactly("A v1");
   }
 
   @Test
@@ -145,7 +144,7 @@ class LongHandoverTest {
 
     assertThat(tables.fleet.answers("t0", program)).hasSize(1);
     tables.put(50, 200 * HOUR);
-    assertThat(tables.predecessors()).as("those that may still wait").hasSize(1);
+    assertThat(tables.waitingAfter(200 * HOUR)).as("those that may still wait").isEmpty();
   }
 
   /** The old rules read all history, since their waits come from the facts. */
@@ -176,14 +175,19 @@ class LongHandoverTest {
   }
 
   @Test
-  void aReplacementNamesTheRowsThatCanFallBetween() {
-    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p, status: \"%s\"}.";
-    ann.deploy("p", seen.formatted("depart"));
+  void aReplacementNamesAJoinThatNothingBounds() {
+    String join = HEAD + ARRIVED + ", scan{parcel: p, status: \"%s\"}.";
+    Deployment program = ann.deploy("p", join.formatted("depart"));
+    fleet.scans(List.of("before", "old join", "new join"), "d000", 500, "arrive");
+    fleet.scan("before", "d001", 1000, "depart");
 
-    assertThat(replace(seen.formatted("arrive"), 1000))
+    assertThat(replace(join.formatted("lost"), 1000))
         .singleElement()
         .asString()
-        .contains("a row of `o` does not come if version 2 derives it only from facts up to 1000");
+        .contains("version 1 joins for `o`, so it uses only those up to 1000");
+    fleet.scan("old join", "d001", 1001, "depart");
+    fleet.scan("new join", "d001", 1001, "lost");
+    assertThat(rowsThrough(HOUR, program)).containsExactly("before v1", "new join v2");
   }
 
   @Test
@@ -237,8 +241,9 @@ class LongHandoverTest {
       assertThat(new Reviser(fleet, "t0").finish(outcome)).isEqualTo(Reviser.done(from, "p"));
     }
 
-    List<Predecessor> predecessors() {
-      return new Reviser(fleet, "t0").now("p").startPoint().scope().predecessors();
+    List<Deployment> waitingAfter(long time) {
+      return new Reviser(fleet, "t0")
+          .now("p").earlierRuns().stream().filter(run -> run.tenure().until() > time).toList();
     }
   }
 

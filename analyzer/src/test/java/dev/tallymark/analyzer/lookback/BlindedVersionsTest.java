@@ -2,17 +2,20 @@ package dev.tallymark.analyzer.lookback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 
 /** An output may have blinded values from one rule and open ones from another. */
-class BlindedHandoverTest {
+class BlindedVersionsTest {
   private static final Schema SCHEMA =
       Language.schema(
               new Source(
@@ -35,13 +38,7 @@ class BlindedHandoverTest {
     List<String> versions = List.of(PARCELS, DEPOTS, PARCELS + DEPOTS, PARCELS + COUNTS, REGIONS);
     for (String before : versions) {
       for (String after : versions) {
-        var old = new Predecessor(source(before, "24h"), 0, RunScope.WHOLE.tables(), 1000);
-        var start = new StartPoint(1000, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
-        var next = new Source("p", source(after, "12h"));
-
-        assertThat(Compiler.compile(SCHEMA, next, new Layout.Fleet(2), start).diagnostics())
-            .as("%s, then %s", before, after)
-            .isEmpty();
+        assertBothArePlanned(source(before, "24h"), source(after, "12h"));
       }
     }
   }
@@ -55,13 +52,31 @@ class BlindedHandoverTest {
               .replace("o(", "o" + i + "(")
               .replace(".output o ", ".output o" + i + " "));
     }
-    var old =
-        new Predecessor(
-            rules.toString().replace("WINDOW", "24h"), 0, RunScope.WHOLE.tables(), 1000);
-    var start = new StartPoint(1000, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
-    var next = new Source("p", rules.toString().replace("WINDOW", "12h"));
+    assertBothArePlanned(
+        rules.toString().replace("WINDOW", "24h"), rules.toString().replace("WINDOW", "12h"));
+  }
 
-    assertThat(Compiler.compile(SCHEMA, next, new Layout.Fleet(2), start).diagnostics()).isEmpty();
+  private static void assertBothArePlanned(String old, String next) {
+    Division division =
+        Division.between(bounds(old), Division.NONE, bounds(next), 1000, Time.NEVER);
+    assertPlanned(old, division.previousUntil(), bounds(old).stretches(Division.NONE, 0, division));
+    assertPlanned(next, Time.FOR_EVER, bounds(next).stretches(division, 1000, Division.NONE));
+  }
+
+  private static void assertPlanned(String text, long until, SortedMap<String, Stretch> stretches) {
+    var scope = new RunScope(until, RunScope.WHOLE.tables(), List.of(), stretches);
+    var start = new StartPoint(1000, OptionalLong.empty(), scope);
+    assertThat(
+            Compiler.compile(SCHEMA, new Source("p", text), new Layout.Fleet(2), start)
+                .diagnostics())
+        .as("%s in %s", text, stretches)
+        .isEmpty();
+  }
+
+  private static ClockBounds bounds(String text) {
+    return new ClockBounds(
+        Language.check(SCHEMA, new Source("p", text)).then(Analyzer::analyze).orElseThrow(),
+        TableRanges.UNKNOWN);
   }
 
   private static String source(String rules, String window) {

@@ -2,11 +2,10 @@ package dev.tallymark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.lookback.Predecessor;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.need.RangeEnds;
-import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
@@ -17,13 +16,12 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.http.Examiner;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -33,36 +31,30 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A resume or a change of priority plans a run again from its progress, through the examiner. */
-class ReplannedHandoverTest {
+class ReplannedVersionTest {
   private static final long HOUR = 3_600_000;
   private static final String SCAN =
-      ".stream scan(parcel: symbol, depot: symbol owner, at: time clock%s)";
-  private static final Schema FOUNDING =
-      Language.schema(new Source("schema", SCAN.formatted(""))).orElseThrow();
+      ".stream scan(parcel: symbol, depot: symbol owner, at: time clock)";
+  private static final Schema FOUNDING = Language.schema(new Source("schema", SCAN)).orElseThrow();
 
   private final Genesis genesis = SmallFleet.genesis(FOUNDING, 2, 0, 2, 2);
   private final Examiner examiner = new CompilingExaminer(genesis);
 
   @Test
-  void theRunStillTakesOverTheRowsThatTheOldRulesAreWaitingOn() {
-    assertPlannedAsAReplacementIs(0);
+  void theRunKeepsItsStretch() {
+    var from = startInStretches(List.of("o"));
+    var source = new Source("alerts", missing(24));
+
+    CompiledProgram examined = ((Examiner.Accepted) examine(source, from)).compiled();
+
+    assertThat(examined.lookBack().earliest()).isEqualTo(10 * HOUR + 1);
+    assertThat(examined.plan())
+        .isEqualTo(CompiledProgram.compile(FOUNDING, 2, source, from).orElseThrow().plan());
   }
 
   @Test
-  void theOldRulesMayHaveALaterSchema() {
-    var wider = new Source("schema", SCAN.formatted(", weight: number = 1"));
-    genesis.schemas().learn(SchemaChanges.NONE.followedBy(wider, FOUNDING).orElseThrow());
-
-    assertPlannedAsAReplacementIs(1);
-  }
-
-  @Test
-  void aLargeHandoverHasTheBudgetThatItsReplacementHad() {
-    var old = new ArrayList<Predecessor>();
-    for (int i = 0; i < 3; i++) {
-      old.add(new Predecessor(many(24 + i), 0, RunScope.WHOLE.tables(), (30 - i) * HOUR));
-    }
-    var from = new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.after(old));
+  void aLargeVersionHasTheBudgetThatItsReplacementHad() {
+    var from = startInStretches(IntStream.range(0, 50).mapToObj(i -> "o" + i).toList());
 
     assertThat(examine(new Source("alerts", many(12)), from)).isInstanceOf(Examiner.Accepted.class);
   }
@@ -92,6 +84,15 @@ class ReplannedHandoverTest {
     assertThat(examined.compiled().plan()).isEqualTo(asBefore.apply(from).plan());
   }
 
+  private static StartPoint startInStretches(List<String> outputs) {
+    var stretches = new TreeMap<String, Stretch>();
+    outputs.forEach(one -> stretches.put(one, new Stretch(10 * HOUR, 18 * HOUR, true, 30 * HOUR)));
+    return new StartPoint(
+        31 * HOUR,
+        OptionalLong.empty(),
+        new RunScope(42 * HOUR, RunScope.WHOLE.tables(), List.of(), stretches));
+  }
+
   private static String many(int hours) {
     return IntStream.range(0, 50)
         .mapToObj(i -> missing(hours).replaceAll("\\bo\\b", "o" + i))
@@ -113,20 +114,6 @@ class ReplannedHandoverTest {
         () -> false,
         verdict::complete);
     return verdict.join();
-  }
-
-  private void assertPlannedAsAReplacementIs(int oldRevision) {
-    var old = new Predecessor(missing(24), oldRevision, RunScope.WHOLE.tables(), 30 * HOUR);
-    var from = new StartPoint(31 * HOUR, OptionalLong.empty(), RunScope.WHOLE.after(List.of(old)));
-    var source = new Source("alerts", missing(12));
-    CompiledProgram examined = ((Examiner.Accepted) examine(source, from)).compiled();
-
-    assertThat(examined.lookBack().earliest()).isEqualTo(7 * HOUR + 1);
-    assertThat(examined.plan())
-        .isEqualTo(
-            CompiledProgram.compile(genesis, 0, new Layout.Fleet(2), source, from)
-                .orElseThrow()
-                .plan());
   }
 
   private static String missing(int hours) {

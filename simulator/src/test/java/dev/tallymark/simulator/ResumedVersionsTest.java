@@ -13,8 +13,8 @@ import dev.tallymark.tally.Tally;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A run that goes on from a progress takes over just the rows that its first run would have. */
-class ResumedHandoverTest {
+/** A run that goes on from a progress gives just the rows that its first run would have. */
+class ResumedVersionsTest {
   private static final String MISSING =
       """
       .decl o(parcel: symbol, at: time) .output o
@@ -25,10 +25,57 @@ class ResumedHandoverTest {
   private final Reviser ann = new Reviser(fleet, "t0");
 
   @Test
+  void progressWaitsForAnOldVersionThatStillOwesRows() {
+    Deployment program = shortenTheWindow();
+    long old = ann.now("p").earlierRuns().getFirst().id();
+    fleet.catalog.apply(new Change.ResumeProgram(old, 0));
+    close(100);
+    assertThat(ann.progressAt("t0", program)).isEqualTo(33 * HOUR);
+
+    fleet.catalog.apply(new Change.ResumeProgram(ann.now("p").earlierRuns().getFirst().id(), 1));
+    fleet.world.run(10_000);
+    assertThat(ann.progressAt("t0", program)).isEqualTo(100 * HOUR);
+    assertThat(ann.rowsAt("t0", program)).containsExactly("old v1");
+  }
+
+  @Test
+  void aNodeThatMissedTheLastRowsOfAnEndedVersionTellsNoLaterProgress() {
+    Deployment program = shortenTheWindow();
+    assertThat(ann.progressAt("t2", program)).isEqualTo(33 * HOUR);
+    fleet.tally("t2").crash();
+    close(100);
+    fleet.world.run(60_000);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+
+    Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
+    fleet.tally("t2").start();
+    fleet.world.run(10_000);
+    assertThat(ann.progressAt("t2", program)).isLessThanOrEqualTo(33 * HOUR);
+
+    allowCopies.run();
+    fleet.world.run(30_000);
+    assertThat(ann.progressAt("t2", program)).isEqualTo(100 * HOUR);
+    assertThat(ann.rowsAt("t2", program)).containsExactly("old v1");
+  }
+
+  private Deployment shortenTheWindow() {
+    Deployment program = ann.deploy("p", MISSING.formatted(24));
+    ann.replace(program, MISSING.formatted(12), 30 * HOUR);
+    fleet.scan("old", "d000", 15 * HOUR, "arrive");
+    close(33);
+    return program;
+  }
+
+  private void close(int hour) {
+    fleet.close(hour * HOUR, "d000");
+    fleet.world.run(10_000);
+  }
+
+  @Test
   void aNodeThatWasAwayGetsTheVersionsOwnRowWithTheNewNeed() {
     Deployment program = ann.deploy("p", MISSING.formatted(24));
     ann.replace(program, MISSING.formatted(12), 30 * HOUR);
-    fleet.scan("handed over", "d000", 15 * HOUR, "arrive");
+    fleet.scan("old", "d000", 15 * HOUR, "arrive");
     fleet.scan("own", "d000", 20 * HOUR, "arrive");
     fleet.close(30 * HOUR, "d000");
     fleet.settle();

@@ -1,0 +1,443 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Time;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * What can be proved of one version about the clocks of a derivation's {@linkplain StretchGuards
+ * positive facts} and the time at which it is final.
+ *
+ * <p>Each question is put to the analysis of needs, as "which closes settle this whole output?",
+ * about a copy of the rules that has the question's premises. Those copies are never run.
+ */
+public final class ClockBounds {
+  private static final String COPY = "bounded/";
+
+  /** A tick of every millisecond. Its need is the time that it is asked about. */
+  private static final Relation INSTANT =
+      new Relation(
+          COPY + "/instant",
+          List.of(new Column("at", Type.TIME, Column.Role.PLAIN)),
+          new Relation.Tick(1),
+          Span.NOWHERE);
+
+  private final Analysis analysis;
+  private final TableRanges ranges;
+  private int variables;
+
+  /** The rules name each static relation as the schema does, and the ranges are of their tables. */
+  public ClockBounds(Analysis analysis, TableRanges ranges) {
+    this.analysis = analysis;
+    this.ranges = ranges;
+  }
+
+  List<String> outputs() {
+    return analysis.program().outputs();
+  }
+
+  /**
+   * The guards that the version needs between two divisions, if only its answers that are stamped
+   * after {@code from}, and up to the second one's {@link Division#previousUntil}, are kept. Those
+   * stamps often make a guard needless, and a run can then go on through a change with its plan.
+   */
+  public SortedMap<String, Stretch> stretches(Division begin, long from, Division end) {
+    var stretches = new TreeMap<String, Stretch>();
+    for (String output : outputs()) {
+      long after = begin.clockOf(output);
+      Stretch upper = end.endsPreviousByClocks() ? upTo(output, after, end) : Stretch.ALL;
+      // A join can pass over a short stretch, with one fact before it and one after.
+      boolean mayPassOver = upper.through() != Time.FOR_EVER && upper.usesLaterFacts();
+      if (after != Time.NEVER && lastStamp(output, after, mayPassOver) <= from) {
+        after = Time.NEVER;
+      }
+      stretches.put(
+          output,
+          new Stretch(after, upper.through(), upper.usesLaterFacts(), upper.factlessUntil()));
+    }
+    stretches.values().removeIf(Stretch.ALL::equals);
+    return Collections.unmodifiableSortedMap(stretches);
+  }
+
+  /** The outputs for which the version, once it has ended so, uses no fact after their clocks. */
+  public List<String> unboundedJoins(Division end) {
+    return outputs().stream()
+        .filter(
+            output -> end.endsPreviousByClocks() && !hasBoundedSpan(output, end.clockOf(output)))
+        .toList();
+  }
+
+  /** The latest time that the rules can wait for, with no fact or tick after this one. */
+  public long lastWait(long newest) {
+    long last = newest;
+    if (analysis.points().stream().anyMatch(Analysis.Waits.class::isInstance)) {
+      for (String output : outputs()) {
+        last = Math.max(last, lastStamp(output, newest, false));
+        last = Math.max(last, factless(output).map(it -> settled(it, output)).orElse(last));
+      }
+    }
+    return last;
+  }
+
+  /**
+   * How to read from the facts when a version with these stretches ends.
+   *
+   * @param rules as {@link LastWaitRules} writes them
+   * @param through no candidate that they look at has a later fact
+   * @param atLeast the version ends at this time, unless they give a later one
+   */
+  public record LastWaitQuestion(Program rules, long through, long atLeast) {}
+
+  /** Empty if the candidates do not tell that either. */
+  public Optional<LastWaitQuestion> lastWaitQuestion(SortedMap<String, Stretch> stretches) {
+    var endless = new ArrayList<String>();
+    long through = Time.NEVER;
+    long atLeast = Time.NEVER;
+    for (var entry : stretches.entrySet()) {
+      String output = entry.getKey();
+      Stretch stretch = entry.getValue();
+      long clock = Math.min(stretch.through(), LookBack.LAST_CLOCK);
+      long last = lastStamp(output, clock, stretch.usesLaterFacts());
+      if (last == Time.FOR_EVER) {
+        endless.add(output);
+        last =
+            withAFactUpTo(output, clock, stretch.usesLaterFacts())
+                .map(rules -> latestFact(rules, output, Time.FOR_EVER, false))
+                .orElse(Time.FOR_EVER);
+        through = Math.max(through, last);
+      }
+      atLeast = Math.max(atLeast, last);
+    }
+    boolean isWhole =
+        outputs().stream()
+            .allMatch(one -> stretches.containsKey(one) || analysis.needs().timeless(one));
+    if (!isWhole
+        || endless.isEmpty()
+        || atLeast == Time.FOR_EVER
+        || !(LastWaitRules.of(StretchGuards.apply(analysis, stretches), endless, atLeast)
+                .orElse(null)
+            instanceof Program rules)) {
+      return Optional.empty();
+    }
+    return Optional.of(new LastWaitQuestion(rules, through, atLeast));
+  }
+
+  /**
+   * The latest positive fact of a derivation that is final by a time, and at most that time. A tick
+   * counts by the end of its period. It is {@link Time#NEVER} if the output has no positive facts.
+   */
+  long latestFact(String output, long finalBy) {
+    return Math.min(finalBy, latestFact(analysis, output, finalBy, true));
+  }
+
+  /** The latest stamp that the version gives an output, if that is divided at this clock. */
+  long lastStamp(String output, long clock) {
+    return lastStamp(output, clock, hasBoundedSpan(output, clock));
+  }
+
+  /**
+   * A derivation with no positive fact has no clock to be divided by. But its wait mostly runs from
+   * a time in a table. If the next version shortens such a wait, this one goes on for the
+   * difference, and so decides the rows that the next would take for past.
+   */
+  long factlessUntil(String output, ClockBounds next, long at) {
+    LongSummaryStatistics before = factlessDelays(output, at);
+    LongSummaryStatistics after = next.factlessDelays(output, at);
+    boolean shrinks =
+        before.getCount() > 0
+            && after.getCount() > 0
+            && (after.getMin() < before.getMin() || after.getMax() < before.getMax());
+    return shrinks ? at + before.getMax() - after.getMin() : at;
+  }
+
+  private Stretch upTo(String output, long after, Division end) {
+    long clock = end.clockOf(output);
+    long until = end.previousUntil();
+    // A tick belongs to a stretch that its period only touches, unless that is empty.
+    long latest = Math.min(until, latestFact(analysis, output, until, after >= clock));
+    return latest <= clock && (until == end.factlessUntil() || factless(output).isEmpty())
+        ? Stretch.ALL
+        : new Stretch(Time.NEVER, clock, hasBoundedSpan(output, clock), end.factlessUntil());
+  }
+
+  private boolean hasBoundedSpan(String output, long clock) {
+    return isStream(output)
+        || withAFactUpTo(output, clock, true)
+            .filter(rules -> latestFact(rules, output, Time.FOR_EVER, false) != Time.FOR_EVER)
+            .isPresent();
+  }
+
+  private long lastStamp(String output, long clock, boolean usesLaterFacts) {
+    return isStream(output)
+        ? clock
+        : withAFactUpTo(output, clock, usesLaterFacts)
+            .map(rules -> settled(rules, output))
+            .orElse(Time.FOR_EVER);
+  }
+
+  private boolean isStream(String output) {
+    return analysis.program().relation(output).kind() instanceof Relation.Stream;
+  }
+
+  private Optional<Analysis> withAFactUpTo(String output, long clock, boolean usesLaterFacts) {
+    var stretch = new Stretch(Time.NEVER, clock, usesLaterFacts, Time.NEVER);
+    return Analyzer.analyzeGuarded(StretchGuards.withFacts(analysis, output, stretch)).value();
+  }
+
+  /** The rules for the derivations with no positive fact, unless none of those has a stamp. */
+  private Optional<Analysis> factless(String output) {
+    return Optional.of(StretchGuards.withoutFacts(analysis, output))
+        .filter(rules -> !isStream(output) && !Dependencies.of(rules).timeless(output))
+        .map(rules -> Analyzer.analyzeGuarded(rules).value().orElse(analysis));
+  }
+
+  /** How long those derivations can wait, beyond the times that their rules take from tables. */
+  private LongSummaryStatistics factlessDelays(String output, long at) {
+    var delays = new LongSummaryStatistics();
+    if (!(factless(output).orElse(null) instanceof Analysis rules)) {
+      return delays;
+    }
+    Program copy = copy(rules, output, (_, literal) -> List.of(literal));
+    Needs needs = Needs.of(copy);
+    for (Rule rule : copy.rules().subList(rules.program().rules().size(), copy.rules().size())) {
+      List<Term> waits =
+          rule.body().stream()
+              .flatMap(
+                  one ->
+                      one instanceof Literal.Point point
+                          ? needs.need(point).stream()
+                          : Stream.empty())
+              .flatMap(wait -> wait.through().stream())
+              .toList();
+      var premises = new ImpliedBounds(needs, rule.body());
+      ImpliedBounds whenFinal =
+          premises.and(waits.stream().map(wait -> ImpliedBounds.atMost(wait, at)).toList());
+      for (Term time : timesFromTables(rule)) {
+        ImpliedBounds fromNow =
+            premises.and(List.of(ImpliedBounds.atMost(time, at), ImpliedBounds.atLeast(time, at)));
+        long longest =
+            waits.stream()
+                .mapToLong(wait -> finite(fromNow.upperBound(wait)))
+                .max()
+                .orElse(Time.FOR_EVER);
+        long latest = finite(whenFinal.and(isAClock(time)).upperBound(time));
+        if (longest != Time.FOR_EVER && latest != Time.FOR_EVER) {
+          delays.accept(longest - at);
+          delays.accept(at - latest);
+        }
+      }
+    }
+    return delays;
+  }
+
+  private static List<Term.Variable> timesFromTables(Rule rule) {
+    List<Literal> sources =
+        rule.body().stream()
+            .filter(one -> one instanceof Literal.Atom || one instanceof Literal.Range)
+            .toList();
+    return Variables.of(sources).stream().filter(one -> one.type() == Type.TIME).toList();
+  }
+
+  private static List<Literal> isAClock(Term time) {
+    return List.of(
+        ImpliedBounds.atLeast(time, -LookBack.LAST_CLOCK),
+        ImpliedBounds.atMost(time, LookBack.LAST_CLOCK));
+  }
+
+  private long settled(Analysis rules, String output) {
+    return settled(copy(rules, output, (_, literal) -> List.of(literal)), output);
+  }
+
+  /** With nothing left in the rules but positive facts, the closes that settle them bound those. */
+  private long latestFact(Analysis rules, String output, long finalBy, boolean wholePeriods) {
+    return settled(
+        copy(
+            rules,
+            output,
+            (body, literal) ->
+                literal instanceof Literal.Point point
+                    ? knownOnceDecided(rules.needs(), point, body, finalBy)
+                    : positiveFacts(rules, (Literal.Atom) literal, wholePeriods)),
+        output);
+  }
+
+  private List<Literal> positiveFacts(Analysis rules, Literal.Atom atom, boolean wholePeriods) {
+    if (!StretchGuards.isPositive(atom, rules.needs())) {
+      return List.of();
+    }
+    if (!wholePeriods
+        || !(rules.program().relation(atom.relation()).kind() instanceof Relation.Tick tick)) {
+      return List.of(atom);
+    }
+    var end = new Term.Variable("end of period " + variables++, Type.TIME);
+    return List.of(
+        atom,
+        Literals.equal(
+            end, Linear.of(atom.arguments().getFirst()).plus(tick.period() - 1).toTerm()),
+        new Literal.Atom(INSTANT.name(), List.of(end), Span.NOWHERE));
+  }
+
+  /** Comparisons that hold of a body's bindings in which a point has been decided by a time. */
+  private static List<Literal> knownOnceDecided(
+      Needs needs, Literal.Point point, List<Literal> body, long time) {
+    var known = new ArrayList<Literal>();
+    for (Wait wait : time == Time.FOR_EVER ? List.<Wait>of() : needs.need(point)) {
+      if (wait.through().size() == 1
+          && !ExactStamps.mayHaveNoTime(wait)
+          && AwaitedDepots.exist(wait, point.outer(), body, needs)) {
+        known.add(ImpliedBounds.atMost(wait.through().getFirst(), time));
+      }
+    }
+    if (point instanceof Literal.Aggregate fold && Linear.isInteger(fold.result().type())) {
+      for (Term side : List.of(fold.result(), Linear.of(fold.result()).times(-1).toTerm())) {
+        for (Term most : needs.upperBounds(List.of(fold), Set.copyOf(fold.outer()), side)) {
+          known.add(
+              new Literal.Comparison(Literal.Operator.LESS_OR_EQUAL, side, most, Span.NOWHERE));
+        }
+      }
+    }
+    return known;
+  }
+
+  private static long settled(Program copy, String output) {
+    Relation relation = copy.relations().getOrDefault(COPY + output, copy.relation(output));
+    Literal.Atom row = ScopedProgram.copy(relation, output).head();
+    long last = Time.NEVER;
+    for (Wait wait : Needs.of(copy).settle(List.of(row), Set.of())) {
+      long through =
+          wait.through().stream()
+              .map(Linear::of)
+              .filter(Linear::isConstant)
+              .mapToLong(Linear::constant)
+              .min()
+              .orElse(Time.FOR_EVER);
+      last = Math.max(last, finite(through));
+    }
+    return last;
+  }
+
+  /** A bound that only the range of all clocks gives is none. */
+  private static long finite(long bound) {
+    return bound < LookBack.LAST_CLOCK / 2
+        ? Math.max(bound, -LookBack.LAST_CLOCK - 1)
+        : Time.FOR_EVER;
+  }
+
+  /**
+   * The program, followed by copies of the output and of the relations that it reads positively.
+   * Only those get the ranges of the tables, so each point waits as it does when the rules run.
+   *
+   * @param change replaces each fact, tick, read of a state and point that waits, given its body
+   */
+  private Program copy(
+      Analysis of, String output, BiFunction<List<Literal>, Literal, List<Literal>> change) {
+    var copier = new Copier(of, change);
+    var _ = copier.copyOf(output);
+    var rules = new ArrayList<>(of.program().rules());
+    while (!copier.pending.isEmpty()) {
+      for (Rule rule : of.needs().dependencies().rules(copier.pending.remove())) {
+        rules.add(
+            new Rule(copier.copyOf(rule.head()), copier.copyOf(rule, rule.body()), rule.span()));
+      }
+    }
+    return new Program(of.program().schema(), copier.relations, rules, List.of());
+  }
+
+  private final class Copier {
+    private final Analysis of;
+    private final BiFunction<List<Literal>, Literal, List<Literal>> change;
+    private final Map<String, Relation> relations;
+    private final ArrayDeque<String> pending = new ArrayDeque<>();
+
+    Copier(Analysis of, BiFunction<List<Literal>, Literal, List<Literal>> change) {
+      this.of = of;
+      this.change = change;
+      relations = new LinkedHashMap<>(of.program().relations());
+      relations.put(INSTANT.name(), INSTANT);
+    }
+
+    String copyOf(String name) {
+      Relation model = of.program().relation(name);
+      if (!(model.kind() instanceof Relation.Derived)) {
+        return name;
+      }
+      var copy = new Relation(COPY + name, model.columns(), model.kind(), model.span());
+      if (relations.putIfAbsent(copy.name(), copy) == null) {
+        pending.add(name);
+      }
+      return copy.name();
+    }
+
+    Literal.Atom copyOf(Literal.Atom atom) {
+      return new Literal.Atom(copyOf(atom.relation()), atom.arguments(), atom.span());
+    }
+
+    List<Literal> copyOf(Rule rule, List<Literal> body) {
+      var copy = new ArrayList<Literal>();
+      for (Literal literal : body) {
+        if (literal instanceof Literal.Atom atom && isTableOrDerived(atom)) {
+          copy.add(copyOf(atom));
+          copy.addAll(rangesOf(atom));
+        } else if (of.needs().timeless(literal)) {
+          copy.add(literal);
+        } else if (literal instanceof Literal.Point point
+            && StretchGuards.isThreshold(point, rule, of)) {
+          copy.add(Points.with(point, copyOf(rule, point.body())));
+        } else {
+          copy.addAll(change.apply(body, literal));
+        }
+      }
+      return List.copyOf(copy);
+    }
+
+    private boolean isTableOrDerived(Literal.Atom atom) {
+      return of.needs().timeless(atom)
+          || (StretchGuards.isPositive(atom, of.needs())
+              && of.program().relation(atom.relation()).kind() instanceof Relation.Derived);
+    }
+
+    private List<Literal> rangesOf(Literal.Atom atom) {
+      var known = new ArrayList<Literal>();
+      if (of.program().relation(atom.relation()).kind() instanceof Relation.Static) {
+        for (int i = 0; i < atom.arguments().size(); i++) {
+          if (atom.arguments().get(i) instanceof Term.Variable column
+              && Linear.isInteger(column.type())
+              && ranges.of(atom.relation(), i).orElse(null)
+                  instanceof LongSummaryStatistics range) {
+            known.add(ImpliedBounds.atLeast(column, range.getMin()));
+            known.add(ImpliedBounds.atMost(column, range.getMax()));
+          }
+        }
+      }
+      return known;
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tallymark.analyzer.lookback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Where a change divides an output, and for how long the old version goes on. */
+class DivisionTest {
+  private static final long HOUR = 3_600_000;
+  private static final long AT = 100 * HOUR + 5;
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  """
+          .stream scan(parcel: symbol, depot: symbol owner, at: time clock, due: time)
+          .static patience(depot: symbol, hours: number)
+          .static expected(parcel: symbol, due: time)
+          """))
+          .orElseThrow();
+
+  private static final String MISSING =
+      "o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %s }.";
+  private static final String HOURLY =
+      """
+      .decl lost(parcel: symbol, hour: time)
+      lost(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 1h), !{ scan{parcel: p, at: u}, t < u, u <= t + %s }.
+      o(to_string(n), w) :- lost(_, w), n = count : { lost(_, w) }.
+      """;
+
+  @Test
+  void anEditThatKeepsTheWaitTakesEffectAtOnceAndNeedsNoGuard() {
+    ClockBounds rules = bounds(MISSING.formatted("24h"));
+    Division division = between(rules, rules);
+
+    assertThat(division.clocks()).containsEntry("o", AT - 24 * HOUR);
+    assertThat(division.previousUntil()).isEqualTo(AT);
+    assertThat(rules.stretches(Division.NONE, Time.NEVER, division)).isEmpty();
+    assertThat(rules.stretches(division, AT, Division.NONE)).isEmpty();
+  }
+
+  @Test
+  void aShorterWindowLetsTheOldRunGoOnForTheDifference() {
+    ClockBounds old = bounds(MISSING.formatted("24h"));
+    Division division = between(old, bounds(MISSING.formatted("10h")));
+
+    assertThat(division.clocks()).containsEntry("o", AT - 10 * HOUR);
+    assertThat(division.previousUntil()).isEqualTo(AT + 14 * HOUR);
+    assertThat(old.stretches(Division.NONE, Time.NEVER, division)).isEmpty();
+  }
+
+  @Test
+  void aLongerWindowLeavesOutWhatTheOldRulesHaveDecided() {
+    ClockBounds next = bounds(MISSING.formatted("24h"));
+    Division division = between(bounds(MISSING.formatted("10h")), next);
+
+    assertThat(division.previousUntil()).isEqualTo(AT);
+    assertThat(next.stretches(division, AT, Division.NONE).values())
+        .map(Stretch::after)
+        .containsExactly(AT - 10 * HOUR);
+    assertThat(next.stretches(division, AT + 14 * HOUR, Division.NONE)).isEmpty();
+  }
+
+  @Test
+  void aCountIsDividedAtTheEndOfAnHour() {
+    Division division = between(bounds(HOURLY.formatted("24h")), bounds(HOURLY.formatted("12h")));
+
+    assertThat(division.clocks()).containsEntry("o", 88 * HOUR - 1);
+    assertThat(division.previousUntil()).isEqualTo(112 * HOUR - 1);
+  }
+
+  @Test
+  void aTickCountsForItsWholePeriod() {
+    ClockBounds rules =
+        bounds("o(\"quiet\", w) :- tick(1h, w), !{ scan{at: t}, w <= t, t < w + 3h }.");
+
+    assertThat(between(rules, rules).clocks()).containsEntry("o", 98 * HOUR - 1);
+  }
+
+  @Test
+  void aWaitFromATableIsBoundedByItsRows() {
+    String rules =
+        MISSING.formatted("h * 1h").replace("at: t},", "depot: d, at: t}, patience(d, h),");
+    Division division = between(bounds(rules, hours(20, 24)), bounds(rules, hours(12, 30)));
+
+    assertThat(division.clocks()).containsEntry("o", AT - 12 * HOUR);
+    assertThat(division.previousUntil()).isEqualTo(AT + 12 * HOUR);
+  }
+
+  @Test
+  void aClockIsNeverBelowTheOneBefore() {
+    ClockBounds slow = bounds(MISSING.formatted("24h"));
+    Division first = between(bounds(MISSING.formatted("1h")), slow);
+    Division second = Division.between(slow, first, slow, AT + HOUR, Time.NEVER);
+
+    assertThat(second.clocks()).isEqualTo(first.clocks());
+    assertThat(second.previousUntil()).isEqualTo(AT + HOUR);
+  }
+
+  @Test
+  void aJoinGoesOnForItsSpanIfThatIsBounded() {
+    String join = "o(p, t) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u%s.";
+    ClockBounds bounded = bounds(join.formatted(", u <= t + 5h"));
+    ClockBounds unbounded = bounds(join.formatted(""));
+
+    assertThat(between(bounded, unbounded).previousUntil()).isEqualTo(AT + 5 * HOUR);
+    assertThat(bounded.unboundedJoins(between(bounded, unbounded))).isEmpty();
+    assertThat(between(unbounded, bounded).previousUntil()).isEqualTo(AT);
+    assertThat(unbounded.unboundedJoins(between(unbounded, bounded))).containsExactly("o");
+  }
+
+  @Test
+  void aReadOfAStateIsNoPositiveFact() {
+    ClockBounds rules =
+        bounds(
+            """
+        .state seen(parcel: symbol)
+        +seen(p) @ t :- scan{parcel: p, at: t}.
+        o(p, t) :- scan{parcel: p, at: t}, seen(p) @ t.
+        """);
+
+    assertThat(rules.unboundedJoins(between(rules, rules))).isEmpty();
+    assertThat(between(rules, rules).previousUntil()).isEqualTo(AT);
+  }
+
+  @Test
+  void rowsWithNoFactGoOnForAsLongAsTheirWaitHasShrunk() {
+    String overdue = "o(p, 0) :- expected(p, x), !{ scan{parcel: p, at: u}, u <= x + %s }.";
+    ClockBounds slow = bounds(overdue.formatted("24h"));
+    ClockBounds quick = bounds(overdue.formatted("10h"));
+
+    assertThat(between(slow, quick).factlessUntil()).isEqualTo(AT + 14 * HOUR);
+    assertThat(between(slow, slow).factlessUntil()).isEqualTo(AT);
+    assertThat(between(quick, slow).factlessUntil()).isEqualTo(AT);
+  }
+
+  private static Division between(ClockBounds old, ClockBounds next) {
+    return Division.between(old, Division.NONE, next, AT, Time.NEVER);
+  }
+
+  private static TableRanges hours(long least, long most) {
+    return (_, _) -> Optional.of(LongStream.of(least, most).summaryStatistics());
+  }
+
+  private static ClockBounds bounds(String rules) {
+    return bounds(rules, TableRanges.UNKNOWN);
+  }
+
+  private static ClockBounds bounds(String rules, TableRanges ranges) {
+    var source = new Source("p", ".decl o(what: symbol, at: time) .output o " + rules);
+    return new ClockBounds(
+        Language.check(SCHEMA, source).then(Analyzer::analyze).orElseThrow(), ranges);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Which answers of a program its present runs give. Versions overlap in time, since an old one goes
+ * on deciding its candidates beside the next. So a progress needs every version that has begun and
+ * not ended. Where no run gives a version's answers any more there is a <i>gap</i>: two nodes have
+ * saved those answers, and a log that lacks them must get them before it goes on (I4).
+ */
+public final class RunCoverage {
+  /** It gives its version's answers that a progress through {@code from} does not cover. */
+  private record Run(long id, long from) {}
+
+  /**
+   * A version has answers after {@code from} and up to {@code until}. Its gap begins at {@code
+   * from}.
+   */
+  private record Version(long from, long until, long gapEnd, List<Run> runs) {}
+
+  private final List<Version> versions = new ArrayList<>();
+  private final long forgottenUntil;
+
+  public RunCoverage(Deployment program) {
+    long start = program.requestedStart().start();
+    var timeline = new Timeline(program.history());
+    forgottenUntil = timeline.forgottenUntil();
+    if (start < forgottenUntil) {
+      versions.add(new Version(Time.NEVER, forgottenUntil, forgottenUntil, List.of()));
+    }
+    var earlier = new HashMap<Integer, List<Deployment>>();
+    program.earlierRuns().forEach(run -> earlier.put(run.tenure().version(), List.of(run)));
+    for (Timeline.Period period : timeline.periods()) {
+      Tenure tenure = period.tenure();
+      List<Deployment> runs =
+          period.replacedAt() == Time.FOR_EVER
+              ? Stream.concat(program.previousRun().stream(), Stream.of(program)).toList()
+              : earlier.getOrDefault(tenure.version(), List.of());
+      if (start < tenure.until()) {
+        versions.add(
+            new Version(
+                tenure.from() <= start ? Time.NEVER : tenure.from(),
+                tenure.until(),
+                runs.isEmpty() ? tenure.until() : runs.getLast().resumedFrom(),
+                runs.stream()
+                    .map(run -> new Run(run.id(), run.resumedFrom()))
+                    .sorted(Comparator.comparingLong(Run::from))
+                    .toList()));
+      }
+    }
+  }
+
+  /** How far a log with this progress has come, given how far each run has, by its id. */
+  public long progress(long before, Map<Long, Long> reachedByRun) {
+    long least = Time.FOR_EVER;
+    for (Version version : versions) {
+      long reached = Math.max(before, version.from);
+      for (Run run : version.runs) {
+        if (run.from <= reached) {
+          reached = Math.max(reached, reachedByRun.getOrDefault(run.id, Time.NEVER));
+        }
+      }
+      if (reached < version.until) {
+        least = Math.min(least, reached);
+      }
+    }
+    return least;
+  }
+
+  /** The least progress, from this one on, from which the runs can take a log further. */
+  public long endOfGapAt(long progress) {
+    long end = progress;
+    for (Version version : versions) {
+      if (version.from <= end) {
+        end = Math.max(end, version.gapEnd);
+      }
+    }
+    return end;
+  }
+
+  /** No run states a progress up to this time again. */
+  public long endOfLastGap() {
+    return versions.stream()
+        .filter(version -> version.from < version.gapEnd)
+        .mapToLong(Version::gapEnd)
+        .max()
+        .orElse(Time.NEVER);
+  }
+
+  /** The versions that the catalog has had no room to keep gave answers up to this time. */
+  public long forgottenUntil() {
+    return forgottenUntil;
+  }
+}
