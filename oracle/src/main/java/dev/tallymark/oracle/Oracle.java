@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.oracle.naive.Budget;
+import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.oracle.naive.Evaluator;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +46,15 @@ public final class Oracle {
     return model(facts, horizon, new Budget(Long.MAX_VALUE));
   }
 
+  public List<String> outputs() {
+    return outputs;
+  }
+
+  /** How each row of the model follows. */
+  public Derivations derivations(Collection<Fact> facts, long horizon) {
+    return evaluator.derivations(inputs(facts), since, horizon);
+  }
+
   /** Whether the model can be had by trying this many bindings. A cross product's cannot. */
   public boolean affords(Collection<Fact> facts, long horizon, long bindings) {
     try {
@@ -57,16 +67,21 @@ public final class Oracle {
 
   private Map<String, Set<List<Object>>> model(
       Collection<Fact> facts, long horizon, Budget budget) {
+    Function<String, Set<List<Object>>> model =
+        evaluator.model(inputs(facts), since, horizon, budget);
+    var answers = new LinkedHashMap<String, Set<List<Object>>>();
+    outputs.forEach(output -> answers.put(output, model.apply(output)));
+    return answers;
+  }
+
+  private Map<String, List<List<Object>>> inputs(Collection<Fact> facts) {
     var inputs = new HashMap<>(statics);
     for (Fact fact : facts) {
       if (fact.clock() >= since) {
         inputs.computeIfAbsent(fact.stream(), _ -> new ArrayList<>()).add(fact.values());
       }
     }
-    Function<String, Set<List<Object>>> model = evaluator.model(inputs, since, horizon, budget);
-    var answers = new LinkedHashMap<String, Set<List<Object>>>();
-    outputs.forEach(output -> answers.put(output, model.apply(output)));
-    return answers;
+    return inputs;
   }
 
   private static Tree parse(String name, String text) {

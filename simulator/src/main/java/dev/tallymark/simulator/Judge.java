@@ -278,6 +278,7 @@ final class Judge {
 
   /** Only when every depot has closed for ever. */
   void checkWhatCame() {
+    models.checkDivisions();
     answers.forEach(
         (given, at) -> {
           Violation.check(

@@ -25,8 +25,6 @@ final class OtherPlanner {
         plan.stages().stream()
             .map(s -> new Stage(s.tables(), s.strata(), s.sends().reversed(), s.stateless()))
             .toList();
-    return CompiledProgram.of(source, plan.with(stages), own.lookBack())
-        .orElseThrow()
-        .asOfAnEarlierBuild(schema);
+    return CompiledProgram.of(source, plan.with(stages), own.lookBack()).orElseThrow();
   }
 }

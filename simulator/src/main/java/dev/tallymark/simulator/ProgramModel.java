@@ -1,12 +1,7 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.ir.Dependencies;
-import dev.tallymark.analyzer.lookback.Boundary;
-import dev.tallymark.analyzer.lookback.RunScope;
-import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -26,6 +21,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
+import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
@@ -40,7 +36,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +57,9 @@ final class ProgramModel {
   private final Map<Long, Set<Row>> finals = new HashMap<>();
   private final Map<List<Long>, Set<Row>> between = new HashMap<>();
   private final Map<Long, Compiler.Compiled> plans = new HashMap<>();
-  private final Map<List<Object>, List<String>> gaps = new HashMap<>();
   private @Nullable Plan inOneProcess;
   private @Nullable Model lastModel;
-  private @Nullable Set<String> staticsRead;
+  private @Nullable Derivations derivations;
 
   ProgramModel(
       Cluster cluster,
@@ -117,31 +111,23 @@ final class ProgramModel {
     return covered;
   }
 
-  /** The outputs of which a replacement's reply warns that a row can fall between the two. */
-  List<String> outputsWithGap(ProgramModel next, long until) {
-    return gaps.computeIfAbsent(
-        List.of(next, until), _ -> new Boundary(analysis(), next.analysis(), until).withGap());
-  }
-
-  /** The static relations that its outputs depend on. */
-  Set<String> staticsRead() {
-    if (staticsRead == null) {
-      staticsRead = new TreeSet<>();
-      for (String table : ScopedProgram.staticsReadBy(analysis())) {
-        staticsRead.add(RunScope.relationOf(table));
-      }
+  /** How each row follows from all the facts. Only when every depot has closed for ever. */
+  Derivations derivations() {
+    if (derivations == null) {
+      derivations = derivationsFrom(factsThrough(Time.FOR_EVER), horizon());
     }
-    return staticsRead;
+    return derivations;
   }
 
-  private Analysis analysis() {
-    var tables = new TreeMap<String, String>();
-    statics.forEach((name, rows) -> tables.put(name, RunScope.tableName(name, rows.hashCode())));
-    var scope = new RunScope(Time.FOR_EVER, tables, List.of());
-    return Language.check(
-            Revisions.schema(version.schemaRevision()), new Source("program", version.source()))
-        .then(program -> Analyzer.analyze(ScopedProgram.of(program, scope)))
-        .orElseThrow();
+  Derivations derivationsFrom(List<Fact> facts, long horizon) {
+    Schema schema = Revisions.schema(version.schemaRevision());
+    List<Fact> known =
+        facts.stream().filter(fact -> schema.streamNumber(fact.stream()) >= 0).toList();
+    return oracle.derivations(Revisions.forOracle(version.schemaRevision(), known), horizon);
+  }
+
+  List<String> outputs() {
+    return oracle.outputs();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.node.fleet.ProgramVersion.Cause.REPLACED_WITHOUT_HANDOVER;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Plan;
@@ -8,33 +9,25 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.oracle.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a program means over all its versions. Of the catalog it takes only the sources and tables
- * that were put, and their times. It works out for itself which is in force when.
+ * What a program means over all its versions. Of the catalog it takes the sources and tables that
+ * were put, their times, and the clocks at which they divide the outputs, which it checks.
  */
 final class VersionModels {
-  /** One source and one set of tables give the answers that only the later of two times covers. */
-  private record Stretch(long after, long through, ProgramModel model) {}
-
-  /** A row that fell between two versions. It is due when the earlier one's rules make it final. */
-  private record HandedOver(Row row, ProgramModel old) {}
-
   private record Meaning(
       String source, int schemaRevision, Map<String, List<List<Object>>> statics) {}
 
@@ -42,8 +35,7 @@ final class VersionModels {
   private final Map<String, List<List<Object>>> foundingTables;
   private final Deployment program;
   private final Map<Meaning, ProgramModel> models = new HashMap<>();
-  private @Nullable List<Stretch> stretches;
-  private @Nullable List<HandedOver> handedOver;
+  private @Nullable List<VersionShare> shares;
 
   VersionModels(
       Cluster cluster, Map<String, List<List<Object>>> foundingTables, Deployment program) {
@@ -60,7 +52,7 @@ final class VersionModels {
   /** The rows that are final by what has been heard, under the versions that there are now. */
   Set<Row> dueFrom(Heard heard) {
     var due = new LinkedHashSet<Row>();
-    stretchesNow().forEach(one -> due.addAll(one.model.givenFrom(heard, one.after, one.through)));
+    sharesNow().forEach(one -> due.addAll(one.dueFrom(heard)));
     return due;
   }
 
@@ -74,37 +66,30 @@ final class VersionModels {
    */
   Set<Row> owed() {
     var owed = new LinkedHashSet<Row>();
-    stretches()
-        .forEach(
-            one ->
-                one.model.followingFrom(one.through).stream()
-                    .filter(row -> owes(one, row, one.through))
-                    .forEach(owed::add));
-    handedOver().forEach(one -> owed.add(one.row));
+    shares().forEach(one -> one.owed().forEach(owed::add));
     return owed;
   }
 
+  /** How many rows their versions decide only after the next has begun. */
   long rowsHandedOver() {
-    return handedOver().size();
+    return shares().stream()
+        .filter(one -> one.tenure().endsAt() != Time.FOR_EVER)
+        .flatMap(one -> one.owed().filter(row -> !one.owes(row, one.tenure().endsAt())))
+        .count();
   }
 
   boolean isOwedBy(Row row, long progress) {
-    return stretches().stream()
-            .anyMatch(
-                one -> one.after < progress && owes(one, row, Math.min(progress, one.through)))
-        || handedOver().stream()
-            .anyMatch(one -> one.row.equals(row) && one.old.isFinalThrough(row, progress));
+    return shares().stream().anyMatch(one -> one.owes(row, progress));
   }
 
   /** Whether it follows from the facts up to that time, in some version. */
   boolean followsFrom(Row row, long through) {
-    return stretches().stream().anyMatch(one -> one.model.followingFrom(through).contains(row));
+    return shares().stream().anyMatch(one -> one.model().followingFrom(through).contains(row));
   }
 
   /** No version is in force before the program's start. */
   long beginningOf(int number) {
-    Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
-    return Math.max(version(number).from(), last.requestedStart().start());
+    return Math.max(version(number).from(), start());
   }
 
   /**
@@ -123,185 +108,141 @@ final class VersionModels {
     return of(number).followingFrom(Time.FOR_EVER).contains(row);
   }
 
-  /**
-   * Whether that version may give it: not after the next one begins, and not before its own time.
-   */
+  /** Whether that version may give it. One that was overridden before it began gives nothing. */
   boolean isInTenure(Row row, int number) {
-    ProgramModel model = of(number);
-    long from = version(number).from();
-    long until =
-        history().stream()
-            .filter(later -> later.number() > number)
-            .mapToLong(ProgramVersion::from)
-            .reduce(Time.FOR_EVER, Math::min);
-    long start = Math.max(from, stretches().getFirst().after);
-    boolean early =
-        model.coveredBy(start).contains(row)
-            && !model.givenBetween(start, until).contains(row)
-            && !wasOpenAtAnEnd(row, start)
-            && !wasOpenUnderAnEarlierTable(row, model, from, start, until);
-    if (model.coveredBy(Time.NEVER).contains(row)) {
-      // It follows from tables alone, so it is the version's if that is ever in force.
-      return beginningOf(number) < until;
-    }
-    return model.coveredBy(until).contains(row) && !early;
+    return shares().stream().anyMatch(one -> one.version().number() == number && one.mayGive(row));
   }
 
-  /** Whether an earlier version derives it too, but only after its own end. */
-  private boolean wasOpenAtAnEnd(Row row, long start) {
-    return stretches().stream()
-        .anyMatch(
-            one ->
-                one.through <= start && one.model.givenBetween(start, Time.FOR_EVER).contains(row));
+  /** All else takes the catalog's list of versions on trust. */
+  void checkDivisions() {
+    List<VersionShare> all = shares();
+    checkUnlistedTables(all.getFirst());
+    all.forEach(this::checkTablesWithin);
+    for (int place = 1; place < all.size(); place++) {
+      checkDivision(all.get(place - 1), all.get(place));
+    }
+  }
+
+  private void checkDivision(VersionShare old, VersionShare next) {
+    ProgramVersion version = next.version();
+    long at = version.from();
+    if (version.givesUpEarlier()) {
+      Violation.check(
+          at <= start()
+              || history().stream()
+                  .anyMatch(one -> one.from() == at && one.cause() == REPLACED_WITHOUT_HANDOVER),
+          "open candidates are given up only on request",
+          version);
+      return;
+    }
+    for (String output : next.model().outputs()) {
+      long clock = version.dividedAt().getOrDefault(output, Time.FOR_EVER);
+      Violation.check(
+          old.tenure().stretchOf(output).after() <= clock && clock <= at,
+          "each output is divided between the previous clock and the change",
+          output,
+          version);
+      Violation.check(
+          clock == at || clock >= leastValidClock(output, at, old.model(), next.model()),
+          "no derivation with a fact after the dividing clock is final by the change",
+          output,
+          version);
+    }
+  }
+
+  /** On the facts of this run. Others could rule out more clocks. */
+  private static long leastValidClock(String output, long at, ProgramModel old, ProgramModel next) {
+    return Math.max(
+        old.derivations().leastValidClock(output, at),
+        next.derivations().leastValidClock(output, at));
+  }
+
+  private void checkTablesWithin(VersionShare share) {
+    ProgramVersion version = share.version();
+    for (long time : tableTimes().subSet(version.from(), false, share.tenure().endsAt(), false)) {
+      Violation.check(
+          haveTheSameRows(share.model(), model(version, time, lastFleet())),
+          "a table that changes a program's rows begins a version",
+          time,
+          version);
+    }
   }
 
   /**
-   * The same for a table that was replaced by the program's start, and makes the row final within
-   * the version's time. No table in between may have given it. Nor may it have been final at the
-   * start in any other way, unless the waiting table derives it a second time.
+   * A program is deployed as if it had run all along, but the catalog leaves out the tables that
+   * can owe nothing after its start. Each of those had at least the stretch that is taken here.
    */
-  private boolean wasOpenUnderAnEarlierTable(
-      Row row, ProgramModel model, long from, long start, long until) {
-    List<Stretch> earlier = beforeStart();
-    if (earlier.isEmpty()
-        || !model.coveredBy(Math.max(from, earlier.getLast().through)).contains(row)) {
-      return false;
-    }
-    for (Stretch one : earlier.reversed()) {
-      if (one.model.givenBetween(start, until).contains(row)) {
-        return one.model.coveredBy(start).contains(row)
-            ? one.model.givenBetween(start, until, one.through).contains(row)
-            : !wasFinalAtTheStart(row, lineage());
+  private void checkUnlistedTables(VersionShare first) {
+    ProgramVersion version = first.version();
+    long end = version.from();
+    Map<String, Long> known = version.dividedAt();
+    boolean gaveUp = history().stream().anyMatch(one -> one.cause() == REPLACED_WITHOUT_HANDOVER);
+    for (long time : gaveUp ? Set.<Long>of() : tableTimes().headSet(end, false).reversed()) {
+      ProgramModel old = model(version, time, lastFleet());
+      ProgramModel next = model(version, end, lastFleet());
+      var lower = new HashMap<String, Long>();
+      var upper = new HashMap<>(known);
+      for (String output : old.outputs()) {
+        lower.put(output, time);
+        upper.putIfAbsent(output, leastValidClock(output, end, old, next));
       }
-      if (one.model.givenBetween(one.after, one.through).contains(row)) {
-        return false;
-      }
+      var tenure = new Tenure(Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper);
+      new VersionShare(version, old, tenure)
+          .owed()
+          .forEach(
+              row ->
+                  Violation.check(
+                      isOwedBy(row, Time.FOR_EVER),
+                      "an earlier table that owes a row has a version",
+                      row,
+                      time,
+                      version));
+      end = time;
+      known = Map.of();
     }
-    return false;
   }
 
-  /** Whether the first source, had it run all along, would have given the row by the start. */
-  private boolean wasFinalAtTheStart(Row row, List<Stretch> all) {
-    long start = stretches().getFirst().after;
-    for (int place = 0; place < all.size() && all.get(place).after < start; place++) {
-      Stretch one = all.get(place);
-      long through = Math.min(one.through, start);
-      List<Stretch> givers =
-          one.model.coveredBy(one.after).contains(row) ? all.subList(0, place + 1) : List.of(one);
-      if (givers.stream().anyMatch(it -> it.model.givenBetween(one.after, through).contains(row))) {
-        return true;
-      }
-    }
-    return false;
+  private static boolean haveTheSameRows(ProgramModel one, ProgramModel other) {
+    return one.followingFrom(Time.FOR_EVER).equals(other.followingFrom(Time.FOR_EVER));
   }
 
-  /** The stretches that the first source would have had under its own earlier tables. */
-  private List<Stretch> beforeStart() {
-    Fleet fleet = lastFleet();
-    Map.Entry<Long, ProgramVersion> first = sources().firstEntry();
+  /** When each table began, the founding ones too. */
+  private NavigableSet<Long> tableTimes() {
     var times = new TreeSet<>(Set.of(Time.NEVER));
-    for (String relation : model(first.getValue(), Time.NEVER, fleet).staticsRead()) {
-      fleet.revisions().tablesOf(relation).forEach(table -> times.add(table.from()));
+    lastFleet().revisions().tables().values().forEach(table -> times.add(table.from()));
+    return times;
+  }
+
+  private List<VersionShare> shares() {
+    if (shares == null) {
+      shares = sharesNow();
     }
-    times.tailSet(first.getKey(), false).clear();
-    return times.headSet(times.last()).stream()
-        .map(
-            time ->
-                new Stretch(
-                    time, requireNonNull(times.higher(time)), model(first.getValue(), time, fleet)))
-        .toList();
+    return shares;
   }
 
-  /** Those stretches and the program's own, of which the first begins with its table. */
-  private List<Stretch> lineage() {
-    var all = new ArrayList<>(beforeStart());
-    Stretch first = stretches().getFirst();
-    all.add(all.isEmpty() ? first : new Stretch(all.getLast().through, first.through, first.model));
-    all.addAll(stretches().subList(1, stretches().size()));
-    return all;
-  }
-
-  private List<HandedOver> handedOver() {
-    if (handedOver == null) {
-      List<Stretch> all = lineage();
-      handedOver =
-          IntStream.range(1, all.size())
-              .boxed()
-              .flatMap(place -> handedOverTo(all, place))
-              .toList();
-    }
-    return handedOver;
-  }
-
-  /**
-   * The rows that the rules before a stretch make final only after it has begun, and that each
-   * version derives until then, unless one of those has them in its own time.
-   */
-  private Stream<HandedOver> handedOverTo(List<Stretch> all, int place) {
-    Stretch old = all.get(place - 1);
-    List<Stretch> later = all.subList(place, all.size());
-    long open = Math.max(old.through, stretches().getFirst().after);
-    return old.model.followingFrom(Time.FOR_EVER).stream()
-        .filter(row -> !old.model.isFinalThrough(row, open))
-        .filter(row -> old.through > stretches().getFirst().after || !wasFinalAtTheStart(row, all))
-        .filter(row -> stretches().stream().noneMatch(one -> owes(one, row, one.through)))
-        .filter(
-            row ->
-                later.stream()
-                    .takeWhile(one -> !old.model.isFinalThrough(row, one.after))
-                    .allMatch(
-                        one ->
-                            one.model.followingFrom(Time.FOR_EVER).contains(row)
-                                && one.model.isFinalThrough(row, one.after)
-                                && !old.model
-                                    .outputsWithGap(one.model, old.through)
-                                    .contains(row.relation())))
-        .map(row -> new HandedOver(row, old.model));
-  }
-
-  private static boolean owes(Stretch stretch, Row row, long through) {
-    return stretch.model.isFinalThrough(row, through)
-        && (stretch.after == Time.NEVER
-            || !stretch.model.coveredBy(stretch.after).contains(row)
-            || stretch.model.givenBetween(stretch.after, through).contains(row));
-  }
-
-  private List<Stretch> stretches() {
-    if (stretches == null) {
-      stretches = stretchesNow();
-    }
-    return stretches;
-  }
-
-  private NavigableMap<Long, ProgramVersion> sources() {
-    var sources = new TreeMap<Long, ProgramVersion>();
-    sources.put(program.requestedStart().start(), history().getFirst());
+  private List<VersionShare> sharesNow() {
+    var byTime = new TreeMap<Long, ProgramVersion>();
     for (ProgramVersion version : history()) {
-      if (version.cause().isReplacement()) {
-        sources.tailMap(version.from()).clear();
-        sources.put(version.from(), version);
-      }
+      byTime.tailMap(version.from()).clear();
+      byTime.put(version.from(), version);
     }
-    return sources;
+    List<ProgramVersion> versions = List.copyOf(byTime.values());
+    List<Tenure> tenures =
+        Tenure.of(versions.stream().map(VersionModels::changeOf).toList(), start());
+    return IntStream.range(0, versions.size())
+        .mapToObj(
+            i -> new VersionShare(versions.get(i), of(versions.get(i).number()), tenures.get(i)))
+        .toList();
   }
 
-  private List<Stretch> stretchesNow() {
-    Fleet fleet = lastFleet();
-    NavigableMap<Long, ProgramVersion> sources = sources();
-    var times = new TreeSet<>(sources.keySet());
-    fleet
-        .revisions()
-        .tables()
-        .values()
-        .forEach(table -> times.add(Math.max(table.from(), sources.firstKey())));
-    return times.stream()
-        .map(
-            time ->
-                new Stretch(
-                    time,
-                    Objects.requireNonNullElse(times.higher(time), Time.FOR_EVER),
-                    model(sources.floorEntry(time).getValue(), time, fleet)))
-        .toList();
+  private static Tenure.Change changeOf(ProgramVersion version) {
+    long factlessUntil = Math.max(version.from(), version.division().factlessUntil());
+    return new Tenure.Change(
+        version.from(), version.dividedAt(), factlessUntil, version.givesUpEarlier());
+  }
+
+  private long start() {
+    return requireNonNull(lastFleet().programs().get(program.name())).requestedStart().start();
   }
 
   private ProgramModel model(ProgramVersion version, long after, Fleet fleet) {

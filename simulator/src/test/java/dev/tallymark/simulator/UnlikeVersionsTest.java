@@ -3,24 +3,35 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.tally.Tally;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.Oracle;
+import dev.tallymark.oracle.Tenure;
+import dev.tallymark.oracle.naive.Derivations;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each of some rules is replaced by each other one, and is later resumed from its progress. */
 class UnlikeVersionsTest {
   private static final long CHANGE = 20 * HOUR;
+  private static final Tenure UNDIVIDED =
+      Tenure.of(List.of(Tenure.Change.FIRST), Time.NEVER).getFirst();
+
+  /** For the oracle: the columns that the rules read. */
+  private static final String SCHEMA =
+      ".stream scan(parcel: symbol, at: time clock, status: symbol)";
+
   private static final String ARRIVED = "scan{parcel: p, at: t, status: \"arrive\"}";
   private static final String DEPARTED = "scan{parcel: p, at: u, status: \"depart\"}";
   private static final List<String> BODIES =
@@ -40,13 +51,10 @@ class UnlikeVersionsTest {
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final Reviser ann = new Reviser(fleet, "t0");
   private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Fact> facts = new ArrayList<>();
 
   @Test
-  void eachGivesTheRowsOfItsTimeAndThoseThatBothDeriveComeOnce() {
-    var alone = new ArrayList<Deployment>();
-    for (int old = 0; old < BODIES.size(); old++) {
-      alone.add(ann.deploy("only" + old, source(old)));
-    }
+  void eachGivesTheRowsOfItsFactsAndThoseThatBothDeriveComeOnce() {
     var replaced = new ArrayList<Deployment>();
     for (int pair = 0; pair < BODIES.size() * BODIES.size(); pair++) {
       replaced.add(ann.deploy("pair" + pair, source(pair / BODIES.size())));
@@ -59,29 +67,39 @@ class UnlikeVersionsTest {
     }
     scanAndClose(20, 22);
     for (Deployment program : replaced) {
-      Deployment now = ann.now(program.name());
-      Optional<CompiledProgram> later =
-          CompiledProgram.compile(now, fleet.genesis(), now.startAfter(22 * HOUR));
-      assertThat(later).isPresent();
-      fleet.catalog.apply(new Change.ResumeProgram(now.id(), 1, later));
+      for (Deployment run : ann.now(program.name()).versionRuns()) {
+        Optional<CompiledProgram> later =
+            CompiledProgram.compile(run, fleet.genesis(), run.startAfter(22 * HOUR));
+        assertThat(later).isPresent();
+        fleet.catalog.apply(new Change.ResumeProgram(run.id(), 1, later));
+      }
     }
     scanAndClose(22, 40);
     scanAndClose(60, 61);
 
+    List<Derivations> alone =
+        IntStream.range(0, BODIES.size())
+            .mapToObj(body -> new Oracle(SCHEMA, Map.of(), source(body), 0))
+            .map(oracle -> oracle.derivations(facts, 61 * HOUR))
+            .toList();
     for (int pair = 0; pair < replaced.size(); pair++) {
-      Deployment old = alone.get(pair / BODIES.size());
-      Deployment next = alone.get(pair % BODIES.size());
-      Set<List<Object>> owed = rowsOf(old, _ -> true);
-      owed.retainAll(rowsOf(next, _ -> true));
-      owed.addAll(rowsOf(old, stamp -> stamp <= CHANGE));
-      owed.addAll(rowsOf(next, stamp -> stamp > CHANGE));
+      int old = pair / BODIES.size();
+      int next = pair % BODIES.size();
       var given = ScriptedFleet.rowsOf(fleet.events("t1", replaced.get(pair), Optional.empty()));
+      Map<String, Long> clocks = ann.now("pair" + pair).history().getLast().dividedAt();
+      var change = new Tenure.Change(CHANGE, clocks, CHANGE, false);
+      List<Tenure> tenures = Tenure.of(List.of(Tenure.Change.FIRST, change), Time.NEVER);
+      Set<List<Object>> owed = rowsOf(alone.get(old), tenures.getFirst());
+      owed.addAll(rowsOf(alone.get(next), tenures.getLast()));
       assertThat(given)
-          .as("%s, then %s", old.source(), next.source())
-          .containsAll(owed)
-          .doesNotHaveDuplicates();
-      // The new rules may derive a row both before the change and after it.
-      assertThat(given).filteredOn(row -> !owed.contains(row)).isSubsetOf(rowsOf(next, _ -> true));
+          .as("%s, then %s", source(old), source(next))
+          .containsExactlyInAnyOrderElementsOf(owed);
+      // Where both derive a row from the same arrival, no clock can excuse its loss.
+      if (BODIES.get(old).startsWith(ARRIVED) == BODIES.get(next).startsWith(ARRIVED)) {
+        Set<List<Object>> ofBoth = rowsOf(alone.get(old), UNDIVIDED);
+        ofBoth.retainAll(rowsOf(alone.get(next), UNDIVIDED));
+        assertThat(given).containsAll(ofBoth);
+      }
     }
   }
 
@@ -90,19 +108,20 @@ class UnlikeVersionsTest {
       for (String status : List.of("arrive", "depart")) {
         List<String> parcels = random.ints(3, 0, 10).distinct().mapToObj(i -> "P" + i).toList();
         fleet.scans(parcels, "d00" + random.nextInt(2), hour * HOUR, status);
+        long at = hour * HOUR;
+        parcels.forEach(parcel -> facts.add(new Fact("scan", "", at, List.of(parcel, at, status))));
       }
     }
     fleet.close(throughHour * HOUR, "d000", "d001");
     fleet.settle();
   }
 
-  private Set<List<Object>> rowsOf(Deployment program, LongPredicate stamped) {
-    var rows = new HashSet<List<Object>>();
-    for (Tally.Event event : fleet.events("t0", program, Optional.empty())) {
-      if (event instanceof Tally.Answer answer && stamped.test(answer.stamp())) {
-        rows.add(Values.decode(answer.values()));
-      }
-    }
+  private static Set<List<Object>> rowsOf(Derivations version, Tenure tenure) {
+    var rows = new HashSet<>(version.rows("o"));
+    rows.removeIf(
+        row ->
+            version.of("o", row, tenure.stretchOf("o")).stream()
+                .noneMatch(way -> tenure.owes("o", way, true, 61 * HOUR)));
     return rows;
   }
 

@@ -2,7 +2,9 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
@@ -11,6 +13,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.ProgramVersion.Cause;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Time;
@@ -18,10 +21,15 @@ import dev.tallymark.simulator.Judge.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The simulator's model refuses the rows that a program with a start must not give. */
+/**
+ * The simulator's model demands and refuses the right rows, and catches forged lists of versions.
+ */
 class VersionModelsTest {
   private static final String MISSING =
       """
@@ -35,88 +43,197 @@ class VersionModelsTest {
       new Cluster(new World(1), SmallFleet.genesis(Workload.SCHEMA, 1, 0, 1, 1));
 
   private Fleet fleet = cluster.genesis().fleet();
+  private final List<ProgramVersion> history = new ArrayList<>();
+
+  /** Under the founding table, the rules wait for 20 ms. */
+  VersionModelsTest() {
+    list(Cause.DEPLOYED, Time.NEVER, Division.NONE);
+  }
+
+  @Test
+  void aCandidateThatAShorterWaitPassesOverIsTheOldVersions() {
+    scan(24);
+    waitFrom(30, 5, dividedAt(25));
+
+    VersionModels models = startingAt(Time.NEVER);
+    assertThat(giversIn(models)).containsExactly(1);
+    assertThat(models.isOwedBy(ROW, 43)).isFalse();
+    assertThat(models.isOwedBy(ROW, 44)).isTrue();
+    assertThat(models.rowsHandedOver()).isOne();
+  }
+
+  @Test
+  void oneAfterTheClockIsTheNewVersions() {
+    scan(26);
+    waitFrom(30, 5, dividedAt(25));
+
+    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly(2);
+    assertThat(startingAt(Time.NEVER).isOwedBy(ROW, 31)).isTrue();
+  }
+
+  @Test
+  void aRowThatAnEarlierTableWasWaitingOnAtTheStartMustCome() {
+    scan(24);
+    waitFrom(30, 5, dividedAt(25));
+
+    assertThat(giversIn(startingAt(40))).containsExactly(1);
+    assertThat(giversIn(startingAt(44))).isEmpty();
+  }
 
   @Test
   void aTableThatTheProgramDoesNotReadExcusesNoRow() {
     scan(1);
     scan(100);
     put("region", 30, "d000", "south");
+    list(Cause.REPLACED, 50, dividedAt(30));
 
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+    assertThat(giversIn(startingAt(40))).containsExactly(2);
   }
 
   @Test
-  void norDoesAnEarlierTableThatDerivesItOnlyAfterTheVersionHasEnded() {
+  void norDoesAnEarlierTableThatDerivesItOnlyFromALaterFact() {
     scan(1);
-    scan(100);
-    put("quota", 30, "P", 5L);
+    scan(32);
+    waitFrom(30, 5, dividedAt(25));
 
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+    assertThat(giversIn(startingAt(40))).isEmpty();
   }
 
   @Test
-  void aRowThatAnEarlierTableWasWaitingOnIsAccepted() {
+  void aRowThatTheWaitingTableDerivesASecondTimeMustCome() {
+    scan(1);
     scan(24);
-    put("quota", 30, "P", 5L);
+    waitFrom(30, 5, dividedAt(25));
 
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isTrue();
+    assertThat(giversIn(startingAt(40))).containsExactly(1);
   }
 
-  /** The version's own table made the row final at 35, so the row had come before the start. */
   @Test
-  void aTableThatIsNotReadDoesNotMoveTheBeginningOfTheVersion() {
-    scan(30);
-    put("quota", 32, "P", 5L);
+  void aRowThatATableInBetweenGaveBeforeTheStartIsRefused() {
+    scan(26);
+    waitFrom(30, 5, dividedAt(25));
+    waitFrom(35, 3, dividedAt(32));
     put("region", 38, "d000", "south");
 
-    assertThat(modelsBetween(40, 60).isInTenure(ROW, 1)).isFalse();
-  }
-
-  @Test
-  void aRowThatATableInBetweenGaveIsRefused() {
-    scan(26);
-    put("quota", 30, "P", 5L);
-    put("quota", 35, "P", 3L);
-
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
-  }
-
-  /** The founding table made the row final at 35, when the third table held. */
-  @Test
-  void aRowThatATableInBetweenHandedOverIsRefused() {
-    scan(15);
-    put("quota", 20, "P", 30L);
-    put("quota", 30, "P", 5L);
-    put("quota", 37, "P", 3L);
-
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+    assertThat(giversIn(startingAt(40))).isEmpty();
   }
 
   @Test
   void aRowThatATableBeforeTheWaitingOneGaveIsRefused() {
     scan(1);
-    put("quota", 25, "P", 44L);
-    put("quota", 30, "P", 5L);
+    waitFrom(25, 44, dividedAt(5));
+    waitFrom(30, 5, dividedAt(25));
 
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isFalse();
+    assertThat(giversIn(startingAt(40))).isEmpty();
   }
 
   @Test
-  void aRowThatTheWaitingTableDerivesASecondTimeIsAccepted() {
-    scan(1);
+  void aVersionThatWasOverriddenGivesNothing() {
+    scan(40);
+    list(Cause.REPLACED, 50, dividedAt(30));
+    list(Cause.REPLACED, 45, dividedAt(25));
+
+    assertThat(giversIn(startingAt(Time.NEVER))).containsExactly(3);
+  }
+
+  @Test
+  void withNoHandOverTheOpenCandidatesOfAllEarlierVersionsAreGivenUp() {
     scan(24);
-    put("quota", 30, "P", 5L);
+    waitFrom(30, 5, dividedAt(25));
+    list(Cause.REPLACED_WITHOUT_HANDOVER, 35, Division.givingUp(35));
 
-    assertThat(modelsBetween(40, 50).isInTenure(ROW, 1)).isTrue();
+    assertThat(giversIn(startingAt(Time.NEVER))).isEmpty();
   }
 
   @Test
-  void butNotFromAFactAfterThatTablesEnd() {
-    scan(1);
-    scan(32);
-    put("quota", 30, "P", 5L);
+  void nobodyElseMayGiveThemUp() {
+    list(Cause.REPLACED, 35, Division.givingUp(35));
 
-    assertThat(modelsBetween(40, 60).isInTenure(ROW, 1)).isFalse();
+    assertCaught("only on request");
+  }
+
+  @Test
+  void aClockThatIsTooEarlyForTheNewRulesIsCaught() {
+    scan(24);
+    waitFrom(30, 5, dividedAt(23));
+
+    assertCaught("is final by the change");
+  }
+
+  @Test
+  void soIsOneThatIsTooEarlyForTheOldRules() {
+    scan(10);
+    waitFrom(30, 25, dividedAt(9));
+
+    assertCaught("is final by the change");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {29, 41})
+  void aClockBelowThePreviousOneOrAfterTheChangeIsCaught(long clock) {
+    list(Cause.REPLACED, 30, dividedAt(30));
+    list(Cause.REPLACED, 40, dividedAt(clock));
+
+    assertCaught("between the previous clock and the change");
+  }
+
+  @Test
+  void aChangeWithNoClockIsCaught() {
+    list(Cause.REPLACED, 30, Division.NONE);
+
+    assertCaught("between the previous clock and the change");
+  }
+
+  @Test
+  void aTableThatBeginsNoVersionIsCaught() {
+    scan(40);
+    put("quota", 30, "Q", 5L);
+
+    assertCaught("begins a version");
+  }
+
+  @Test
+  void anEarlierTableThatIsLeftOutThoughItOwesARowIsCaught() {
+    scan(24);
+    history.clear();
+    waitFrom(30, 5, Division.NONE);
+
+    assertThat(giversIn(startingAt(44))).isEmpty();
+    assertThatThrownBy(startingAt(40)::checkDivisions).hasMessageContaining("has a version");
+  }
+
+  private void assertCaught(String promise) {
+    assertThatThrownBy(startingAt(Time.NEVER)::checkDivisions).hasMessageContaining(promise);
+  }
+
+  /** The versions that may give the row. It must come just if there is one. */
+  private List<Integer> giversIn(VersionModels models) {
+    models.checkDivisions();
+    List<Integer> givers =
+        history.stream()
+            .map(ProgramVersion::number)
+            .filter(n -> models.isInTenure(ROW, n))
+            .toList();
+    assertThat(models.owed()).isEqualTo(givers.isEmpty() ? Set.of() : Set.of(ROW));
+    return givers;
+  }
+
+  private static Division dividedAt(long clock) {
+    return new Division(
+        new TreeMap<>(Map.of("o", clock)), Time.NEVER, Time.FOR_EVER, Time.FOR_EVER);
+  }
+
+  private void waitFrom(long from, long wait, Division division) {
+    put("quota", from, "P", wait);
+    list(Cause.NEW_TABLE, from, division);
+  }
+
+  private void list(Cause cause, long from, Division division) {
+    history.add(
+        ProgramVersion.ofText(MISSING, 0)
+            .withTables(history.size() + 1, from, new TreeMap<>(), "ann", 0)
+            .madeBy(cause, from)
+            .withDivision(division));
   }
 
   private void scan(long at) {
@@ -132,38 +249,14 @@ class VersionModelsTest {
     fleet = fleet.with(fleet.version() + 1, fleet.programs(), fleet.revisions().with(table));
   }
 
-  /** The program has this start, and its first version is replaced at that end. */
-  private VersionModels modelsBetween(long start, long end) {
+  private VersionModels startingAt(long start) {
     Deployment run =
         new Deployment(1, "p", MISSING, 0)
             .with(ProgramOptions.DEFAULT.withRequested(StartPoint.at(start)));
-    ProgramVersion plain = run.history().getFirst();
-    var history = new ArrayList<ProgramVersion>();
-    for (var cause : List.of(ProgramVersion.Cause.DEPLOYED, ProgramVersion.Cause.REPLACED)) {
-      history.add(
-          new ProgramVersion(
-              history.size() + 1,
-              history.isEmpty() ? lastTableBy(start) : end,
-              cause,
-              MISSING,
-              0,
-              plain.localWork(),
-              plain.tables(),
-              "ann",
-              0));
-    }
     Deployment program = Deployment.of(List.of(run), history, 0);
     fleet = fleet.with(fleet.version() + 1, new TreeMap<>(Map.of("p", program)), fleet.revisions());
     cluster.fleets().put(fleet.version(), fleet);
     return new VersionModels(
         cluster, Map.of("quota", List.of(List.of("P", 20L)), "region", List.of()), program);
-  }
-
-  private long lastTableBy(long time) {
-    return fleet.revisions().tablesOf("quota").stream()
-        .mapToLong(StaticTable::from)
-        .filter(from -> from <= time)
-        .max()
-        .orElse(Time.NEVER);
   }
 }

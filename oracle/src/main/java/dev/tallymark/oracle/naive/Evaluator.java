@@ -45,7 +45,21 @@ public final class Evaluator {
   /** Gives the rows of any relation. Ticks hold from {@code since} to {@code horizon}. */
   public Function<String, Set<List<Object>>> model(
       Map<String, List<List<Object>>> inputs, long since, long horizon, Budget budget) {
+    Function<String, Rows> model = settle(inputs, new Solver.Ticks(since, horizon), budget);
+    return name -> model.apply(name).all();
+  }
+
+  /** The same model, with the ways in which each row follows. */
+  public Derivations derivations(Map<String, List<List<Object>>> inputs, long since, long horizon) {
     var ticks = new Solver.Ticks(since, horizon);
+    var budget = new Budget(Long.MAX_VALUE);
+    Function<String, Rows> model = settle(inputs, ticks, budget);
+    var solver = new Solver(model, model, ticks, budget, orders);
+    return new Derivations(new Relations(declarations, clauses), solver, this::row);
+  }
+
+  private Function<String, Rows> settle(
+      Map<String, List<List<Object>>> inputs, Solver.Ticks ticks, Budget budget) {
     var model = new HashMap<String, Rows>();
     Function<String, Rows> settled = name -> model.computeIfAbsent(name, _ -> new Rows());
     inputs.forEach((name, rows) -> rows.forEach(settled.apply(name)::add));
@@ -64,7 +78,7 @@ public final class Evaluator {
         assumed = derived;
       }
     }
-    return name -> settled.apply(name).all();
+    return settled;
   }
 
   private Map<String, Rows> derive(

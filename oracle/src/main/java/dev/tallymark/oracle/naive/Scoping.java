@@ -110,7 +110,7 @@ final class Scoping {
     };
   }
 
-  private static boolean isExtreme(Subgoal.Fold fold) {
+  static boolean isExtreme(Subgoal.Fold fold) {
     return fold.fold() == Literal.Fold.MIN || fold.fold() == Literal.Fold.MAX;
   }
 

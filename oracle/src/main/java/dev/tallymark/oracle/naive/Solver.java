@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +54,15 @@ final class Solver {
       solutions = longer;
     }
     return solutions;
+  }
+
+  /** The subgoals of a body that has been solved. */
+  List<Turn> turnsOf(List<Subgoal> body) {
+    return requireNonNull(orders.get(body));
+  }
+
+  Set<List<Object>> rows(String relation) {
+    return derived.apply(relation).all();
   }
 
   private void extend(Turn turn, Map<String, Object> bindings, List<Map<String, Object>> out) {
@@ -137,8 +147,7 @@ final class Solver {
         || subgoal instanceof Subgoal.None);
   }
 
-  private List<Map<String, Object>> beneath(
-      Turn turn, List<Subgoal> branch, Map<String, Object> bindings) {
+  List<Map<String, Object>> beneath(Turn turn, List<Subgoal> branch, Map<String, Object> bindings) {
     var outer = new HashMap<>(bindings);
     outer.keySet().retainAll(turn.outer());
     return new Solver(assumed, assumed, ticks, budget, orders)

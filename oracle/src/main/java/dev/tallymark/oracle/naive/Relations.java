@@ -1,0 +1,52 @@
+package dev.tallymark.oracle.naive;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.syntax.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Which relations are streams, and the rules of the others. */
+final class Relations {
+  private final Map<String, Statement.Declaration> declarations;
+  private final Map<String, List<Clause>> rules;
+
+  Relations(Map<String, Statement.Declaration> declarations, List<Clause> clauses) {
+    this.declarations = declarations;
+    rules = clauses.stream().collect(Collectors.groupingBy(Clause::relation));
+  }
+
+  List<Clause> rulesOf(String relation) {
+    return rules.getOrDefault(relation, List.of());
+  }
+
+  boolean isStream(String relation) {
+    return clockColumn(relation) >= 0;
+  }
+
+  /** The clock of a late stream is the time at which the depot recorded the fact. */
+  int clockColumn(String relation) {
+    List<Column.Role> roles = roles(relation);
+    return declarations.containsKey(relation) || !roles.contains(Column.Role.CLOCK)
+        ? roles.indexOf(Column.Role.CLOCK)
+        : roles.size();
+  }
+
+  String clockOf(Subgoal.Match stream) {
+    return stream.arguments().get(clockColumn(stream.relation()));
+  }
+
+  String ownerOf(Subgoal.Match stream) {
+    return stream.arguments().get(roles(stream.relation()).indexOf(Column.Role.OWNER));
+  }
+
+  private List<Column.Role> roles(String relation) {
+    Statement.Declaration declared = declarations.get(relation);
+    if (declared == null && relation.endsWith("_late")) {
+      declared = declarations.get(relation.substring(0, relation.lastIndexOf('_')));
+    }
+    return declared == null
+        ? List.of()
+        : declared.columns().stream().map(Statement.Attribute::role).toList();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.tallymark.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.ClockBounds;
+import dev.tallymark.analyzer.lookback.Division;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanCodec;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.oracle.Answer.Row;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Versions of a program, as the analyzer divides and plans them, and as engines run them. */
+final class VersionChain {
+  private record Version(Case subject, long from, ClockBounds bounds, Division division) {}
+
+  private final List<Version> versions = new ArrayList<>();
+  private final Layout.Fleet layout;
+  private final Schema schema;
+
+  VersionChain(Case first, Layout.Fleet layout) {
+    this.layout = layout;
+    schema = Language.schema(new Source("schema.dl", first.schema())).orElseThrow();
+    versions.add(new Version(first, Time.NEVER, boundsOf(first), Division.NONE));
+  }
+
+  void change(Case next, long at, boolean handsOver) {
+    Version old = versions.getLast();
+    ClockBounds bounds = boundsOf(next);
+    Division division =
+        handsOver
+            ? Division.between(old.bounds, old.division, bounds, at, next.since())
+            : Division.givingUp(at);
+    versions.add(new Version(next, at, bounds, division));
+  }
+
+  List<Case> cases() {
+    return versions.stream().map(Version::subject).toList();
+  }
+
+  List<Tenure.Change> changes() {
+    return versions.stream()
+        .map(
+            one ->
+                new Tenure.Change(
+                    one.from,
+                    one.division.clocks(),
+                    Math.max(one.from, one.division.factlessUntil()),
+                    one.division.givesUpEarlier()))
+        .toList();
+  }
+
+  /** The progress at which a version's run ends. */
+  long lastStampOf(int place) {
+    List<Version> later = versions.subList(place + 1, versions.size());
+    return later.isEmpty()
+        ? Time.FOR_EVER
+        : Math.max(
+            later.getFirst().from,
+            later.stream()
+                .mapToLong(one -> one.division.olderUntil())
+                .reduce(later.getFirst().division.previousUntil(), Math::min));
+  }
+
+  /** What a run of a version gives, if it is planned for the stamps between two times. */
+  Set<Row> run(int place, long after, long until, SplittableRandom random) {
+    Version version = versions.get(place);
+    Case whole = version.subject;
+    Division end = place + 1 < versions.size() ? versions.get(place + 1).division : Division.NONE;
+    var stretches = version.bounds.stretches(version.division, version.from, end);
+    var scope = new RunScope(until, RunScope.WHOLE.tables(), List.of(), stretches);
+    OptionalLong since = whole.since() == 0 ? OptionalLong.empty() : OptionalLong.of(whole.since());
+    Compiler.Compiled compiled =
+        Compiler.compile(schema, sourceOf(whole), layout, new StartPoint(after, since, scope))
+            .orElseThrow();
+    Plan plan = PlanCodec.decode(PlanCodec.encode(compiled.plan()), schema);
+    var subject =
+        new Case(
+            whole.schema(),
+            whole.statics(),
+            whole.depots(),
+            whole.program(),
+            compiled.lookBack().earliest(),
+            whole.history());
+    var kept = new LinkedHashSet<Row>();
+    Consumer<Answer> keep =
+        answer -> {
+          if (answer.stamp() == Time.NEVER || (after < answer.stamp() && answer.stamp() <= until)) {
+            kept.add(answer.row());
+          }
+        };
+    Runner runner = new Fleet(subject, plan, layout.shards(), random, keep);
+    runner.announce();
+    subject.history().forEach(runner::take);
+    for (Relation stream : schema.streams()) {
+      subject.depots().forEach(d -> runner.take(new Event.Close(stream.name(), d, Event.FOR_EVER)));
+    }
+    runner.settle();
+    return kept;
+  }
+
+  private ClockBounds boundsOf(Case subject) {
+    return new ClockBounds(
+        Language.check(schema, sourceOf(subject)).then(Analyzer::analyze).orElseThrow(),
+        (relation, column) -> rangeOf(requireNonNull(subject.statics().get(relation)), column));
+  }
+
+  private static Optional<LongSummaryStatistics> rangeOf(List<List<Object>> rows, int column) {
+    return rows.stream().allMatch(row -> row.get(column) instanceof Long)
+        ? Optional.of(rows.stream().mapToLong(row -> (Long) row.get(column)).summaryStatistics())
+        : Optional.empty();
+  }
+
+  private static Source sourceOf(Case subject) {
+    return new Source("program.dl", subject.program());
+  }
+}
