@@ -74,7 +74,8 @@ public final class DepotNode implements Depot {
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
     LogEndReplies.serve(host, catalog, committed);
-    RevisionReport.serve(host, catalog, () -> false, genesis.schemas()::digests, (_, _) -> {});
+    RevisionReport.serve(
+        host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }

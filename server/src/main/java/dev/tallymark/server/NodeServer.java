@@ -122,7 +122,7 @@ final class NodeServer {
       var supervisor =
           supervise(
               RocksSettings.TALLY.purgedEvery(() -> PurgeSchedule.periodFor(genesis.schema())),
-              host -> Roles.tally(host, genesis, this::sharesMachine));
+              host -> Roles.tally(host, genesis, this::sharesMachine, moves.wasMoved()));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
       var probe = new HealthProbe(loop, config, tls);

@@ -39,10 +39,12 @@ final class Roles {
     }
   }
 
-  static Machines<Tally> tally(Host host, Genesis genesis, Predicate<String> sharesMachine) {
+  static Machines<Tally> tally(
+      Host host, Genesis genesis, Predicate<String> sharesMachine, boolean wasMoved) {
     Catalog catalog = Catalogs.member(host, genesis);
     return new Machines<>(
         catalog,
-        new TallyNode(host, genesis, catalog, Runtime.getRuntime().maxMemory(), sharesMachine));
+        new TallyNode(
+            host, genesis, catalog, Runtime.getRuntime().maxMemory(), sharesMachine, wasMoved));
   }
 }

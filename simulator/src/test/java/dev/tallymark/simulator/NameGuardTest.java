@@ -194,24 +194,54 @@ class NameGuardTest {
     assertThat(servesAt("t2")).as("after one more restart").isFalse();
   }
 
-  /** The new machine saves the removal under the same name, and the old disk never went back. */
+  /** The old machine may be cut off with that site, and would go on serving the earlier program. */
   @Test
-  @KnownBug("the old machine serves the earlier program")
-  void norIsTheOldMachineOfANodeThatWasMoved() {
-    fleet.world.run(20_000);
-    var old = fleet.tally("t2").disk().copy();
+  void theNameWaitsForASiteThatHasNotHeardOfAVotersMove() {
+    splitOff("d001-a", "d001-b");
+    moveT2();
+    remove();
+
+    assertThat(add("hit").uninformed()).containsExactly("t2", "d001-a", "d001-b");
+    assertThat(add("other").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  @Test
+  void butNotForOneThatHadHeardOfIt() {
+    moveT2();
     splitOff("d001-a", "d001-b");
     remove();
+
     assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
 
-    fleet.tally("t2").restore(old);
-    fleet.tally("t2").disk().markCurrent();
-    fleet.world.network().heal();
-    splitOff("t2", "d001-a", "d001-b");
-    fleet.tally("t2").start();
-    fleet.world.run(20_000);
+  /** Until then the old machine asks nobody. */
+  @Test
+  void afterAMoveOnAHolidayTheNameWaitsUntilTheDepotsReopen() {
+    closeAheadForAnHour();
+    moveT2();
+    remove();
+    assertThat(add("hit").uninformed()).containsExactly("t2");
 
-    assertThat(servesAt("t2")).as("the old machine serves the earlier program").isFalse();
+    fleet.world.setWallMillis(fleet.world.wallMillis() + ScriptedFleet.HOUR);
+    fleet.world.run(5_000);
+    assertThat(add("hit").outcome()).isEqualTo(Catalog.Outcome.CHANGED);
+  }
+
+  /** It may be an old machine, whose partner has a quorum with the new one. */
+  @Test
+  void oneOfTwoVotersNeedsTheWordOfASiteToo() {
+    var pair = new ScriptedFleet(1, 2, 1);
+    Deployment program = new Reviser(pair, "t0").deploy("hit", hits("arrive"));
+    pair.catalog.setDown(true);
+    var serves = new ArrayList<Boolean>();
+
+    for (List<String> unreachable : List.of(List.of("t0"), ScriptedFleet.site("d000"))) {
+      pair.world.network().cut(List.of("t1"), unreachable);
+      pair.tally("t1").call(node -> node.checkName(program, serves::add));
+      pair.settle();
+    }
+
+    assertThat(serves).containsExactly(true, false);
   }
 
   @Test
@@ -310,6 +340,13 @@ class NameGuardTest {
     fleet.world.run(20_000);
     fleet.catalog.setDown(true);
     assertThat(servesAt("t2")).as("once a quorum has confirmed its copy").isTrue();
+  }
+
+  private void moveT2() {
+    fleet.moved.add("t2");
+    fleet.tally("t2").crash();
+    fleet.tally("t2").start();
+    fleet.world.run(20_000);
   }
 
   private void addTally(String node) {

@@ -33,10 +33,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -72,6 +74,9 @@ final class ScriptedFleet {
 
   /** Each other tally node has a machine of its own. */
   final List<String> onOneMachine = new ArrayList<>();
+
+  /** The tally nodes that start as on a new machine. */
+  final Set<String> moved = new HashSet<>();
 
   private final boolean realCatalog;
   private final Map<String, Catalog> catalogs = new TreeMap<>();
@@ -350,7 +355,8 @@ final class ScriptedFleet {
         genesis.atRevision(0),
         catalogAt(host),
         tallyHeapBytes.applyAsLong(host.name()),
-        other -> onOneMachine.containsAll(List.of(host.name(), other)));
+        other -> onOneMachine.containsAll(List.of(host.name(), other)),
+        moved.contains(host.name()));
   }
 
   private void call(

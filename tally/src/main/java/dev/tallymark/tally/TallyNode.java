@@ -113,18 +113,20 @@ public final class TallyNode implements Tally {
   }
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
-    this(host, genesis, catalog, heapBytes, _ -> false);
+    this(host, genesis, catalog, heapBytes, _ -> false, false);
   }
 
   /**
    * @param sharesMachine whether another node is known to run on the same machine as this one
+   * @param wasMoved whether another machine has had this node's name
    */
   public TallyNode(
       Host machine,
       Genesis genesis,
       Catalog catalog,
       long heapBytes,
-      Predicate<String> sharesMachine) {
+      Predicate<String> sharesMachine,
+      boolean wasMoved) {
     // Tally nodes take each other's tuples and answers by a program's id alone.
     host = machine.hearingOnly(catalog::sharesHistoryWith);
     this.catalog = catalog;
@@ -173,7 +175,7 @@ public final class TallyNode implements Tally {
     inquiries = new Inquiries(host, catalog, this::askTwin);
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
-    witnesses = new Witnesses(host, catalog);
+    witnesses = new Witnesses(host, catalog, wasMoved);
     lostAdditions = new LostAdditions(catalog, witnesses);
     recovery =
         new RestartRecovery(

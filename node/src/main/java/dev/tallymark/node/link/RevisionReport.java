@@ -23,10 +23,16 @@ import java.util.stream.LongStream;
  * @param version of the node's copy of the catalog
  * @param lastRevision a copy of this version has every fence and replacement that the node's has
  * @param sure whether it is a tally node that is known to have missed no fence
+ * @param hasOldMachine whether it is a tally node that was moved, whose old machine may still serve
  * @param contents of that copy, if they were asked for
  */
 public record RevisionReport(
-    long round, long version, long lastRevision, boolean sure, Optional<Contents> contents) {
+    long round,
+    long version,
+    long lastRevision,
+    boolean sure,
+    boolean hasOldMachine,
+    Optional<Contents> contents) {
   /**
    * @param origins of the programs
    * @param openSites how many sites may still take facts
@@ -74,6 +80,7 @@ public record RevisionReport(
       Host host,
       Catalog catalog,
       BooleanSupplier sure,
+      BooleanSupplier hasOldMachine,
       Supplier<List<Long>> schemaDigests,
       BiConsumer<String, RevisionReport> replies) {
     host.network()
@@ -92,6 +99,7 @@ public record RevisionReport(
                         in.natural(),
                         in.natural(),
                         in.flag(),
+                        in.flag(),
                         in.hasMore() ? Optional.of(Contents.read(in)) : Optional.empty()));
               } else if (fleet.tallies().contains(from)) {
                 Optional<Contents> contents =
@@ -104,6 +112,7 @@ public record RevisionReport(
                             fleet.version(),
                             lastRevision(fleet),
                             sure.getAsBoolean(),
+                            hasOldMachine.getAsBoolean(),
                             contents)
                         .encode();
                 host.disk().sync(() -> host.network().send(from, Topic.REVISIONS, reply));
@@ -123,7 +132,14 @@ public record RevisionReport(
   }
 
   private byte[] encode() {
-    Out out = new Out().flag(false).fixed(round).natural(version).natural(lastRevision).flag(sure);
+    Out out =
+        new Out()
+            .flag(false)
+            .fixed(round)
+            .natural(version)
+            .natural(lastRevision)
+            .flag(sure)
+            .flag(hasOldMachine);
     contents.ifPresent(it -> it.write(out));
     return out.toBytes();
   }

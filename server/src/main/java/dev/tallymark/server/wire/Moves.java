@@ -65,6 +65,11 @@ public final class Moves {
     }
   }
 
+  /** Whether this node has run on another machine before. */
+  public boolean wasMoved() {
+    return own != NEVER;
+  }
+
   long own() {
     return own;
   }

@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * <p>What a node has saved says nothing once it is on an old disk, or has been removed. So only a
  * node whose disk is known to be current is heeded, and a tally node that is not such a voter first
  * needs the word of one. A voter cannot be removed.
+ *
+ * <p>A voter can be moved, and its old machine never hears of a removal. So a moved voter counts as
+ * away until that machine is shut out: the sites refuse it once they have heard the new one.
  */
 final class NameGuard {
   private static final long ROUND_MILLIS = 100;
@@ -37,8 +40,7 @@ final class NameGuard {
   /** Of so many sites of the founding, one may have missed a removal. */
   private static final int SITES_FOR_EACH_EXCEPTION = 10;
 
-  /** With fewer, there is no quorum without each of them. */
-  private static final int VOTERS_TO_SPARE_ONE = 3;
+  private static final long SHUT_OUT_ROUND_MILLIS = 2_000;
 
   /** The clock of the node that uses a name again may be a little ahead. */
   private static final long CLOCK_MARGIN_MILLIS = 300_000;
@@ -58,7 +60,7 @@ final class NameGuard {
   private final List<String> voters;
   private final Departures departures;
 
-  /** The tally nodes that are always waited for, and so need ask nobody. */
+  /** A fleet's only voter is always waited for, and so need ask nobody. */
   private final List<String> indispensable;
 
   /** Every removal up to this version is on enough disks. */
@@ -75,9 +77,37 @@ final class NameGuard {
     voters = founding.tallies().stream().limit(MAX_VOTERS).toList();
     departures = new Departures(host, catalog, witnesses);
     exceptions = foundingDepots.size() / SITES_FOR_EACH_EXCEPTION;
-    indispensable =
-        founding.tallies().size() < VOTERS_TO_SPARE_ONE ? founding.tallies() : List.of();
+    indispensable = voters.size() == 1 ? voters : List.of();
     host.clock().after(0, departures::follow);
+    if (witnesses.hasOldMachine()) {
+      host.clock().after(0, () -> shutOutOldMachine(new HashSet<>()));
+    }
+  }
+
+  /** A node saves this one's move before it hears anything from it, so any reply will do. */
+  private void shutOutOldMachine(Set<String> replied) {
+    witnesses.poll(
+        nodesOfSites(catalog.current()).filter(node -> !replied.contains(node)).toList(),
+        false,
+        SHUT_OUT_ROUND_MILLIS,
+        SHUT_OUT_ROUND_MILLIS,
+        (from, _) -> replied.add(from),
+        () -> isOldMachineShutOutBy(replied),
+        shutOut -> {
+          if (shutOut) {
+            witnesses.oldMachineIsShutOut();
+          } else {
+            shutOutOldMachine(replied);
+          }
+        });
+  }
+
+  private boolean isOldMachineShutOutBy(Set<String> nodes) {
+    Fleet fleet = catalog.current();
+    List<Site> open = Witnesses.openSites(fleet);
+    long lacking = open.stream().filter(site -> !nodes.containsAll(site.nodes())).count();
+    return (open.isEmpty() || lacking < sitesToAsk(open))
+        && !isHoliday(fleet, host.clock().wallMillis());
   }
 
   /** To be called when the catalog has changed. */
@@ -106,7 +136,7 @@ final class NameGuard {
         SAVE_PATIENCE_MILLIS,
         (from, report) -> {
           silent.remove(from);
-          if (report.version() >= version) {
+          if (report.version() >= version && !(report.hasOldMachine() && voters.contains(from))) {
             saved.putIfAbsent(from, report.version());
           }
           return saved.containsKey(from);
@@ -161,6 +191,12 @@ final class NameGuard {
                         && !site.isClosedAheadOf(wallMillis))
             .count()
         <= exceptions;
+  }
+
+  /** Whether a voter with this copy serves by name with no word from any site. */
+  private boolean isHoliday(Fleet fleet, long wallMillis) {
+    return mayDepotsBeOff(fleet, wallMillis)
+        && Witnesses.openSites(fleet).stream().anyMatch(site -> site.isClosedAheadOf(wallMillis));
   }
 
   /**
@@ -227,7 +263,7 @@ final class NameGuard {
 
   private boolean isAlwaysWaitedFor() {
     return indispensable.contains(host.name())
-        || mayDepotsBeOff(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS);
+        || isHoliday(catalog.current(), host.clock().wallMillis() + CLOCK_MARGIN_MILLIS);
   }
 
   private boolean isStillThere(Deployment program) {

@@ -35,17 +35,20 @@ public final class Witnesses {
   private final Catalog catalog;
   private final Map<Long, BiConsumer<String, RevisionReport>> rounds = new HashMap<>();
   private boolean sure;
+  private boolean hasOldMachine;
 
   /** The report with the newest copy of the catalog that this node heard while it had no quorum. */
   private Optional<RevisionReport> newest = Optional.empty();
 
-  public Witnesses(Host host, Catalog catalog) {
+  public Witnesses(Host host, Catalog catalog, boolean wasMoved) {
+    hasOldMachine = wasMoved;
     this.host = host;
     this.catalog = catalog;
     RevisionReport.serve(
         host,
         catalog,
         () -> sure,
+        () -> hasOldMachine,
         List::of,
         (from, report) -> {
           if (rounds.get(report.round()) instanceof BiConsumer<String, RevisionReport> round) {
@@ -57,6 +60,15 @@ public final class Witnesses {
   /** Whether this node has every fence that was confirmed before it started, or what followed. */
   public boolean isSure() {
     return sure;
+  }
+
+  /** Whether the machine that this node was moved from may still serve programs by name. */
+  boolean hasOldMachine() {
+    return hasOldMachine;
+  }
+
+  void oldMachineIsShutOut() {
+    hasOldMachine = false;
   }
 
   /** Whether another node's copy is newer than this one's, and no longer has the program. */
