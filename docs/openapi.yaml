@@ -1470,7 +1470,6 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
-        etag: {type: string, description: 'For `If-Match`, with its quotes.'}
         suspended: {type: string, description: 'The reason.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
         answers: {type: integer, format: int64}

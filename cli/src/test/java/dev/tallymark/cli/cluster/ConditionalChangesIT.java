@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +30,16 @@ class ConditionalChangesIT {
   private static final String B = RULES.formatted("b");
   private static final String WALL = "{\"mode\": \"wall\", \"allowance_ms\": %d}";
 
+  private static final Path SCHEMA = Shell.HOME.resolve("examples/northgate/schema.dl");
+
   private Cluster cluster;
   private Node tally;
   private Node depot;
 
   @BeforeAll
   void up(@TempDir Path temp) throws Exception {
-    cluster = Cluster.up(temp, "--depots", 2, "--tallies", 2, "--clock", "manual");
+    cluster =
+        Cluster.up(temp, "--depots", 2, "--tallies", 2, "--clock", "manual", "--schema", SCHEMA);
     tally = cluster.node("t0").as(cluster.adminToken());
     depot = cluster.node("d001-b").as(cluster.adminToken());
   }
@@ -60,6 +64,12 @@ class ConditionalChangesIT {
         program + "/priority",
         priority.formatted("background"),
         priority.formatted("normal"));
+    changeAndUndo(
+        tally,
+        "/v1/tallies",
+        "/v1/shards/0",
+        "{\"twins\": [\"t1\", \"t0\"]}",
+        "{\"twins\": [\"t0\", \"t1\"]}");
     changeAndUndo(tally, "/v1/statics/region", "/v1/statics/region", "d000\tx\n", "d000\ty\n");
     changeAndUndo(
         tally,
@@ -75,10 +85,11 @@ class ConditionalChangesIT {
 
   private static void changeAndUndo(
       Node node, String resource, String path, String change, String undo) throws Exception {
+    int changed = path.startsWith("/v1/shards/") ? 202 : 200;
     String first = node.etagOf(resource);
-    String second = node.insistIfMatch(first, "PUT", path, change).is(200).etag();
+    String second = node.insistIfMatch(first, "PUT", path, change).is(changed).etag();
     assertThat(node.insistIfMatch(first, "PUT", path, change).is(200).etag()).isEqualTo(second);
-    String third = node.insistIfMatch(second, "PUT", path, undo).is(200).etag();
+    String third = node.insistIfMatch(second, "PUT", path, undo).is(changed).etag();
 
     assertThat(node.insistIfMatch(first, "PUT", path, change).is(412).etag()).isEqualTo(third);
     assertThat(node.etagOf(resource)).isEqualTo(third);
@@ -116,11 +127,26 @@ class ConditionalChangesIT {
   void listsThatOnlyGrowHaveTagsToo() throws Exception {
     String token = "{\"name\": \"ann\", \"role\": \"analyst\"}";
     String stale = tally.etagOf("/v1/tokens");
-    tally.insistIfMatch(stale, "POST", "/v1/tokens", token).is(201);
+    Reply issued = tally.insistIfMatch(stale, "POST", "/v1/tokens", token).is(201);
+    String anns = "/v1/tokens/" + issued.json().get("id").asString();
 
     tally.insistIfMatch(stale, "POST", "/v1/tokens", token).is(412);
     tally.insistIfMatch(stale, "PUT", "/v1/tallies/t9", "").is(412);
     tally.insistIfMatch(stale, "PUT", "/v1/depots/d000/spares/d000-x", "").is(412);
+    tally.insistIfMatch(stale, "DELETE", anns, "").is(412);
+    tally.insistIfMatch(issued.etag(), "DELETE", anns, "").is(204);
+    tally.insistIfMatch(issued.etag(), "DELETE", anns, "").is(204);
+    tally.insistIfMatch(tally.etagOf("/v1/tokens"), "DELETE", anns, "").is(404);
+  }
+
+  @Test
+  void soHasTheSchema() throws Exception {
+    String grown = Files.readString(SCHEMA) + "\n.static extra(name: symbol)\n";
+    String read = tally.etagOf("/v1/schema");
+
+    tally.insistIfMatch(read, "PUT", "/v1/schema", grown).is(200);
+    tally.insistIfMatch(read, "PUT", "/v1/schema", grown).is(200);
+    tally.insistIfMatch(read, "PUT", "/v1/schema", grown + ".static more(name: symbol)\n").is(412);
   }
 
   @Test

@@ -65,9 +65,14 @@ final class ConditionalCall {
     return ifMatch.filter(header -> !header.matchesAny()).isPresent();
   }
 
+  /** Whether the caller read the resource before its last change, which may be their own try's. */
+  boolean meansAnEarlierState() {
+    return namesAState() && isStale();
+  }
+
   /** For a name that holds nothing: whether the caller saw a program there that has since gone. */
   boolean meansARemovedProgram(String name) {
-    return namesAState() && isStale() && new EntityTags(fleet.get()).mayHaveHeldAnother(name);
+    return meansAnEarlierState() && new EntityTags(fleet.get()).mayHaveHeldAnother(name);
   }
 
   /** For a change that is not in force, at a node whose copy the catalog has just confirmed. */

@@ -12,6 +12,7 @@ import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -85,24 +86,29 @@ final class TokenCalls {
     withTokens(
         session,
         (tokens, fresh) -> {
-          String hash =
-              tokens.keySet().stream()
-                  .filter(one -> idOf(one).equals(exchange.path("id")))
-                  .findFirst()
-                  .orElseThrow(
-                      () ->
-                          fresh
-                              ? new Problem(404, "No token has that id. GET /v1/tokens lists them.")
-                              : Problem.noQuorum());
-          exchange.remarks().set("token", json(hash, requireNonNull(tokens.get(hash))));
-          propose(
-              session,
-              new Change.RevokeToken(hash),
-              "First issue another admin's token that never expires, or nobody could get in.",
+          Runnable revoked =
               () -> {
                 exchange.response().setStatusCode(204);
                 exchange.end();
-              });
+              };
+          Optional<String> named =
+              tokens.keySet().stream()
+                  .filter(one -> idOf(one).equals(exchange.path("id")))
+                  .findFirst();
+          if (named.orElse(null) instanceof String hash) {
+            exchange.remarks().set("token", json(hash, requireNonNull(tokens.get(hash))));
+            propose(
+                session,
+                new Change.RevokeToken(hash),
+                "First issue another admin's token that never expires, or nobody could get in.",
+                revoked);
+          } else if (!fresh) {
+            throw Problem.noQuorum();
+          } else if (exchange.conditional().meansAnEarlierState()) {
+            revoked.run();
+          } else {
+            throw new Problem(404, "No token has that id. GET /v1/tokens lists them.");
+          }
         });
   }
 
