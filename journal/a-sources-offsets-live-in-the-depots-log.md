@@ -32,3 +32,5 @@ And a depot that has closed ahead must keep its log still, or its backup grows o
 **Deleted.** `SourceTopics`, `DepotWatch`, `DepotOffsets`, `DepotWitness`, `TopicIds`, `CommitMetadata`, the topic `tallymark-sources`, and the second reading after an upgrade. `Format3SourceNotes` turns the notes of an older store into offsets.
 
 **The checks,** all model-written. `LoggedSourcesTest` and `SourceOffsetsTest` have four mutants. `KafkaRestoreIT` restores a site under three sources, one with 300 partitions.
+One run on real processes fed 54,000 facts and 2,700 bad records through 400 partitions to a source and its standby. Each member was killed in turn, and the source twice, and the site was restored from an old backup while the standby was stopped. Every fact was stored once, and none was late.
+Another upgraded a fleet of 1803a769 whose source had 40 partitions, after Kafka had deleted the records of one. The source went on from the converted offsets.

@@ -28,6 +28,11 @@ final class DepotRetries {
   private DepotRetries() {}
 
   static <T> T get(Call<T> call) throws InterruptedException {
+    return get("the depot", call);
+  }
+
+  /** {@code awaited} is named in the log. The depot may itself be waiting for another node. */
+  static <T> T get(String awaited, Call<T> call) throws InterruptedException {
     while (true) {
       try {
         return call.make();
@@ -36,7 +41,7 @@ final class DepotRetries {
             ? new DepotIsBehind()
             : new Stop("The depot refused a call with " + e.getMessage());
       } catch (IOException e) {
-        LOG.warn("still trying the depot: {}", e.getMessage());
+        LOG.warn("still trying {}: {}", awaited, e.getMessage());
       }
     }
   }

@@ -133,8 +133,11 @@ final class RecordReader {
       return List.of();
     }
     askedForColumns = true;
+    String awaited =
+        "the catalog, by way of the depot, since a record has a column that `%s` may have gained (--ignore-column leaves one out)"
+            .formatted(stream);
     try {
-      return Field.listOf(columnsIn(DepotRetries.get(depot.source()::confirmedSchema)));
+      return Field.listOf(columnsIn(DepotRetries.get(awaited, depot.source()::confirmedSchema)));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
