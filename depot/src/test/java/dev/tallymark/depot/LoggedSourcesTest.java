@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ class LoggedSourcesTest {
   private static final String TOPIC_ID = "0123456789abcdefghij-_";
 
   private final FailingDisk disk = new FailingDisk();
-  private Log log = new Log(disk, Scans.STREAMS);
+  private Log log = new Log(disk, new Streams(Scans.SCHEMA));
   private Intake intake = new Intake(log, new SplittableRandom(1));
 
   LoggedSourcesTest() {
@@ -138,7 +139,7 @@ class LoggedSourcesTest {
   }
 
   private void restart() {
-    log = new Log(disk, Scans.STREAMS);
+    log = new Log(disk, new Streams(Scans.SCHEMA));
     intake = new Intake(log, new SplittableRandom(2));
   }
 

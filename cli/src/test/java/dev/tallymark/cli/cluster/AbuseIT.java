@@ -173,6 +173,7 @@ class AbuseIT {
       scanner.get("/v1/" + path).is(403);
     }
     scanner.call("POST", "/v1/close", "{\"through\": 1}").is(403);
+    scanner.call("POST", "/v1/facts/scan?offsets=true", "{\"reached\": {}}").is(403);
     scanner.call("POST", "/v1/snapshot", "").is(403);
     cluster
         .node("d000-a")

@@ -176,6 +176,26 @@ class KafkaLossIT {
   }
 
   @Test
+  void soIsARecordThatFitsItsTopicOnlyCompressed() throws Exception {
+    site.topic("packed", 1);
+    site.topic("unpacked", 1);
+    String large = "x".repeat(3 << 20);
+    try (var producer =
+        site.broker.producer(Map.of("compression.type", "gzip", "max.request.size", 4 << 20))) {
+      producer.send(Site.record("packed", 0, large)).get();
+    }
+    // Kafka's own default must not clash with the source's shorter timeouts.
+    Path settings = Files.writeString(temp.resolve("kafka.properties"), "request.timeout.ms=30000");
+    try (Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic packed=scan --closes marks --group packed --rejects unpacked --kafka-config "
+                + settings)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("packed") == 1);
+    }
+    assertThat(site.broker.read("unpacked").getFirst().value().equals(large)).isTrue();
+  }
+
+  @Test
   void neitherAProducerNorTheDepotsTokenCanEndAListedDepot() throws Exception {
     site.topic("ending", 1);
     site.topic("refused", 1);
