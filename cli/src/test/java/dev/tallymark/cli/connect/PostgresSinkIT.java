@@ -17,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class PostgresSinkIT {
+  private static final List<String> PROGRAMS =
+      List.of("indexed", "filtered", "undone", "pooled", "earlier");
+
   private Path temp;
   private Postgres database;
   private Cluster cluster;
@@ -28,7 +31,16 @@ class PostgresSinkIT {
     this.temp = temp;
     database = new Postgres();
     cluster = Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual");
+    for (String name : PROGRAMS) {
+      deploy(name);
+    }
     cluster.closeAll(0);
+    for (String name : PROGRAMS) {
+      String rows = "/v1/programs/" + name + "/rows";
+      Shell.eventually(
+          name + " to have read both depots",
+          () -> cluster.node("t0").insist("GET", rows, "").json().path("through").asLong(-1) == 0);
+    }
     cluster.node("d001-a").kill();
     cluster.node("d001-b").kill();
     Object[] writeOff = {
@@ -47,7 +59,7 @@ class PostgresSinkIT {
 
   @Test
   void aReadersUniqueIndexStopsTheSinkAndCostsNoAnswer() throws Exception {
-    try (Connector sink = deployAndStore("indexed")) {
+    try (Connector sink = startAndStore("indexed")) {
       database.query("create unique index mine on tallymark.indexed (parcel)");
       answer("indexed");
       assertThat(sink.lastWords()).contains("mine");
@@ -61,7 +73,7 @@ class PostgresSinkIT {
 
   @Test
   void soDoesATriggerThatDiscardsRows() throws Exception {
-    try (Connector sink = deployAndStore("filtered")) {
+    try (Connector sink = startAndStore("filtered")) {
       database.query(
           """
           create function discard() returns trigger language plpgsql as 'begin return null; end';
@@ -77,7 +89,7 @@ class PostgresSinkIT {
   /** Behind a pool, a connection outlives the server that has lost its last transactions. */
   @Test
   void aDatabaseThatGoesBackUnderAnOpenConnectionIsFilledAgain() throws Exception {
-    try (Connector sink = deployAndStore("undone")) {
+    try (Connector sink = startAndStore("undone")) {
       database.query(
           """
           update tallymark._progress set cursor = null, complete_through = null
@@ -92,7 +104,7 @@ class PostgresSinkIT {
   /** A pool of transactions would hand such a statement to the next sink, which names it again. */
   @Test
   void itLeavesNoNamedStatementInItsSession() throws Exception {
-    try (Connector sink = deployAndStore("pooled")) {
+    try (Connector sink = startAndStore("pooled")) {
       database.query(
           """
           create function named() returns bigint language sql
@@ -107,7 +119,7 @@ class PostgresSinkIT {
 
   @Test
   void aTableWithoutVersionsGoesOnUnderAnyRoleAndItsOwnerAddsThem() throws Exception {
-    deployAndStore("earlier").close();
+    startAndStore("earlier").close();
     database.query(
         """
         alter table tallymark.earlier drop column _version;
@@ -131,8 +143,7 @@ class PostgresSinkIT {
         .contains("d001");
   }
 
-  /** Returns the running sink of a new program, which has stored one answer. */
-  private Connector deployAndStore(String name) throws Exception {
+  private void deploy(String name) throws Exception {
     String source =
         """
         .decl NAME(parcel: symbol, at: time)
@@ -140,6 +151,10 @@ class PostgresSinkIT {
         NAME(p, t) :- scan{parcel: p, at: t, status: "NAME"}.
         """;
     cluster.node("t0").insist("PUT", "/v1/programs/" + name, source.replace("NAME", name)).is(201);
+  }
+
+  /** Returns a program's running sink, once it has stored one answer. */
+  private Connector startAndStore(String name) throws Exception {
     answer(name);
     Connector sink = start(name, database.url());
     try {
