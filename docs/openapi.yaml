@@ -1314,6 +1314,7 @@ components:
         allowance_ms: {type: integer, format: int64}
         allowance_needed_ms: {type: integer, format: int64}
         backfilling: {type: integer, format: int64}
+        takes_facts: {type: boolean, description: 'As its owner last reported. See silent_ms too.'}
     Troubles:
       description: 'The sites that need an operator.'
       type: array
@@ -1460,6 +1461,7 @@ components:
       type: object
       required: [name, id, start, since, author, through, answers]
       properties:
+        first_start: {$ref: '#/components/schemas/TimeOrNull'}
         name: {type: string}
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}

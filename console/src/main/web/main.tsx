@@ -10,6 +10,7 @@ import "./styles/parts.css";
 import "./styles/write.css";
 import "./styles/fleet.css";
 import "./styles/questions.css";
+import "./styles/narrow.css";
 
 takeTokenFromLinks();
 createRoot(document.getElementById("root")!).render(

@@ -1,26 +1,26 @@
-import { readFileSync } from "node:fs";
 import type { Page } from "playwright-core";
 import { afterEach, beforeAll, describe, expect, test } from "vitest";
-import { call, cluster, node, openPage, rows, shoot } from "./rig";
+import {
+  call,
+  close,
+  cluster,
+  exported,
+  hasTls,
+  node,
+  openPage,
+  rows,
+  scan,
+  shoot,
+  signal,
+} from "./rig";
 
 const MARKUP = `<img src=x onerror="window.ran=1;alert(1)"><script>window.ran=1</script>`;
 const DEPOTS = ["d000", "d001", "d002"];
 
-const scan = (depot: string, parcel: string, at: string, query = "") =>
-  call(
-    "POST",
-    `${node(`${depot}-a`).url}/v1/facts/scan${query}`,
-    JSON.stringify({ parcel, depot, at, route: "R1", status: "arrive", due: 0, signer: "" }),
-  );
-const closeAll = (through: string) =>
-  Promise.all(
-    DEPOTS.map((depot) =>
-      call("POST", `${node(`${depot}-a`).url}/v1/close`, JSON.stringify({ through })),
-    ),
-  );
+const closeAll = (through: string) => Promise.all(DEPOTS.map((depot) => close(depot, through)));
 const faults = (faults: object) => call("PUT", `${cluster.proxy}/faults`, JSON.stringify(faults));
 
-describe("an analyst, with a real fleet", () => {
+describe.skipIf(hasTls)("an analyst, with a real fleet", () => {
   const troubles: string[] = [];
   let page: Page;
   const see = (text: string | RegExp) => page.getByText(text).first().waitFor();
@@ -109,7 +109,7 @@ describe("an analyst, with a real fleet", () => {
     await click("button", "Close");
 
     await click("button", "Why not…?");
-    await page.getByRole("dialog").getByLabel("parcel").fill("P2");
+    await page.getByRole("dialog").getByLabel("parcel").fill("P2 ");
     await click("button", "Explain");
     await see("It awaits d000, d001, d002.");
     await shoot(page, "why-not");
@@ -159,13 +159,42 @@ describe("an analyst, with a real fleet", () => {
   test("filters the answers, and exports them", async () => {
     await page.getByLabel(/^Filter/).fill("parcel=P1");
     await see("1 answer ·");
-    const [download] = await Promise.all([
-      page.waitForEvent("download"),
-      click("button", "Export CSV"),
-    ]);
-    expect(readFileSync(await download.path(), "utf8")).toMatch(
+    expect(await exported(page)).toMatch(
       /^parcel,depot,last_seen,seal\r\nP1,d000,2026-03-02T08:00:00.000Z,[\w-]+\r\n$/,
     );
+  });
+
+  test("matches whole values, and exports all rows while the page is still loading", async () => {
+    await page.getByLabel(/^Filter/).fill("parcel=P");
+    await see("Nothing matches the filter");
+    await page.getByLabel(/^Filter/).fill("last_seen=2026-03-02T08:00:00.000Z");
+    await see("1 answer ·");
+
+    const slow = await openPage(troubles);
+    await slow.addInitScript(() => {
+      const real = fetch;
+      window.fetch = async (url, init) =>
+        String(url).endsWith("/answers") ? new Response(new ReadableStream()) : real(url, init);
+    });
+    await slow.goto(`${node("t0").url}/#token=${cluster.analyst_token}`);
+    await slow.getByText("loading", { exact: true }).waitFor();
+    expect((await exported(slow)).trimEnd().split("\r\n")).toHaveLength(3);
+    await slow.close();
+  });
+
+  test("is warned of a depot that refuses scans", async () => {
+    await click("link", "Operate");
+    signal("d001-b", "SIGSTOP");
+    try {
+      await see("Scans are refused at d001");
+      await page.locator(".stat", { hasText: "Depots serving" }).getByText("2 of 3").waitFor();
+      await click("link", "Why not yet");
+      await rows(page, "Furthest behind").getByText("takes no facts").waitFor();
+    } finally {
+      signal("d001-b", "SIGCONT");
+    }
+    await see("No depot is behind");
+    await click("link", "Watch");
   });
 
   test("finds a depot that is cut off named", async () => {
@@ -180,15 +209,32 @@ describe("an analyst, with a real fleet", () => {
     await page.getByRole("button", { name: /^d002: silent/ }).waitFor();
     await shoot(page, "held-back");
 
-    const body = '{"held":[{"relation":"r","row":{"n":340123450000000017},"awaits":["d002"]}]}';
+    const body =
+      '{"held":[{"relation":"r","row":{"n":340123450000000017},"awaits":["d002"]},{"relation":"missing","row":{"last_seen":1000},"awaits":["d002"]}]}';
     await page.route("**/held", (route) => route.fulfill({ body }));
     await click("button", "Show what is held back");
     await see("r(340123450000000017)");
+    await see("missing(1970-01-01 00:00:01)");
 
     await click("link", "Operate");
     await see("silent: d002");
     await page.locator(".stat", { hasText: "Late facts kept" }).getByText("at 1 depot").waitFor();
     await shoot(page, "operate");
+  });
+
+  test("can follow the advice that a question gets while that depot is silent", async () => {
+    await click("link", "Write");
+    await click("tab", "Ask");
+    expect(await rows(page, "Answers of the question").first().innerText()).toContain("d000");
+    await click("button", "Run on real facts");
+    await page.getByRole("alert").locator("code", { hasText: "through" }).waitFor();
+    await page.getByLabel("through").fill("2026-03-04 12:00");
+    const [sent] = await Promise.all([
+      page.waitForResponse("**/ask?*"),
+      click("button", "Run on real facts"),
+    ]);
+    expect(sent.headers()["tallymark-through"]).toBe(String(Date.parse("2026-03-04T12:00Z")));
+    await click("button", "Cancel");
   });
 
   test("gets the answer that was held back when the depot is heard again, at another node too", async () => {
@@ -206,6 +252,96 @@ describe("an analyst, with a real fleet", () => {
     await page.reload();
     await rows(page, "Answers").getByText("P2", { exact: true }).waitFor();
     await page.unroute("**/drafts/analysis");
+  });
+
+  test("opens a copy, and gets the earlier draft back after a visit to another page", async () => {
+    const editor = page.getByLabel("Program", { exact: true });
+    await click("link", "Write");
+    await editor.fill("// my draft");
+    for (const getBack of [
+      () => editor.press("ControlOrMeta+z"),
+      () => click("button", "Bring it back"),
+    ]) {
+      await click("link", "Watch");
+      await click("link", "Open a copy");
+      await see("Your earlier draft has been set aside");
+      await click("link", "Operate");
+      await click("link", "Write");
+      await getBack();
+      await editor.getByText("// my draft").waitFor();
+    }
+  });
+
+  test("replaces the program by an edited copy, and goes back", async () => {
+    const editor = page.getByLabel("Program", { exact: true });
+    await click("link", "Watch");
+    await click("link", "Open a copy");
+    await see("Your earlier draft has been set aside");
+    await editor.press("ControlOrMeta+End");
+    await page.keyboard.press("ArrowLeft");
+    await page.keyboard.type(", t > 5");
+    await click("button", "Deploy…");
+    await see("this draft becomes its next version");
+    await page.getByLabel("Give answers from").fill("2026-03-04 12:00:00");
+    await page.getByRole("dialog").getByRole("combobox").selectOption("background");
+    await shoot(page, "replace");
+    await click("button", "Replace");
+    await click("button", "Versions");
+    await see(/Version 2, replaced .* after 2026-03-04 12:00:00/);
+    await click("button", "Go back to this");
+    await expect
+      .poll(
+        async () =>
+          (await call("GET", `${node("t1").url}/v1/programs/missing/versions`)).match(/"cause"/g),
+        { timeout: 60_000 },
+      )
+      .toHaveLength(3);
+    await page.reload();
+    await see(", all answers");
+    expect(await page.getByLabel("Priority").inputValue()).toBe("background");
+  });
+
+  test("has every button in view, with a long name and on a phone", async () => {
+    const name = "parcels_that_".padEnd(55, "w");
+    const url = `${node("t1").url}/v1/programs/${name}`;
+    await call("PUT", url, ".decl r(t: time)\n.output r\nr(t) :- scan{at: t}.");
+    const admin = await openPage(troubles);
+    await admin.goto(`${node("t1").url}/#token=${cluster.token}`);
+    await rows(admin, "Programs").getByText(name).click();
+    await admin.getByText(/complete through/).waitFor();
+    const cutOff = () =>
+      admin
+        .locator(".top > *, .toolbar > *, .stat")
+        .evaluateAll((all) =>
+          all
+            .filter(
+              (one) =>
+                one.getBoundingClientRect().right > innerWidth ||
+                (one.matches(".whole") && one.scrollWidth > one.clientWidth),
+            )
+            .map((one) => one.textContent),
+        );
+    for (const width of [1280, 375]) {
+      await admin.setViewportSize({ width, height: 800 });
+      expect(await cutOff(), `at ${width}`).toEqual([]);
+      await shoot(admin, `watch-${width}`);
+    }
+    for (const [link, sign] of [
+      ["Open a copy", "no problems"],
+      ["Operate", "Depots serving"],
+      ["Why not yet", "Complete through"],
+    ] as const) {
+      await admin.getByRole("link", { name: link, exact: true }).click();
+      await admin.getByText(sign).waitFor();
+      expect(await cutOff(), link).toEqual([]);
+      await shoot(admin, `phone-${link}`);
+    }
+
+    await admin.getByRole("link", { name: "Write" }).click();
+    await admin.getByRole("button", { name: "Deploy…" }).click();
+    expect(await admin.getByLabel("Name").inputValue()).toBe(name);
+    await admin.close();
+    await call("DELETE", url);
   });
 
   test("deletes the program", async () => {

@@ -1,9 +1,9 @@
 import type { Page } from "playwright-core";
 import { afterEach, beforeAll, describe, expect, test } from "vitest";
 import { pretendLarge } from "./large";
-import { cluster, node, openPage, rows, shoot } from "./rig";
+import { cluster, hasTls, node, openPage, rows, shoot } from "./rig";
 
-describe("with 600 depots and 3,000 programs", () => {
+describe.skipIf(hasTls)("with 600 depots and 3,000 programs", () => {
   const troubles: string[] = [];
   let page: Page;
   const see = (text: string | RegExp) => page.getByText(text).first().waitFor();

@@ -83,6 +83,7 @@ const programs = many(3000, (i): Program => ({
   author: ["ann", "bob", "chidi", "dana"][i % 4]!,
   priority: i === 0 ? "critical" : "normal",
   start: NOW - 30 * 24 * HOUR - 20 * 60_000,
+  first_start: NOW - 30 * 24 * HOUR - 20 * 60_000,
   since: 0,
   through: NOW - lagOf(417),
   answers: i === 0 ? ANSWERS : (i * 7919) % 4000,

@@ -6,12 +6,34 @@ type Cluster = {
   token: string;
   analyst_token: string;
   proxy: string;
-  nodes: { name: string; url: string; token?: string }[];
+  nodes: { name: string; url: string; token?: string; pid_file: string }[];
 };
 
-/** A running fleet: three depots, a manual clock and the fault proxy. ConsoleIT starts it. */
+/** A running fleet, which ConsoleIT starts. */
 export const cluster: Cluster = JSON.parse(readFileSync(process.env.CLUSTER!, "utf8"));
 export const node = (name: string) => cluster.nodes.find((one) => one.name === name)!;
+export const signal = (name: string, which: NodeJS.Signals) =>
+  process.kill(Number(readFileSync(node(name).pid_file, "utf8")), which);
+
+/** That fleet is for secure.test.ts. The other has three depots, no spares, and the fault proxy. */
+export const hasTls = node("t0").url.startsWith("https:");
+
+export const scan = (depot: string, parcel: string, at: string, query = "") =>
+  call(
+    "POST",
+    `${node(`${depot}-a`).url}/v1/facts/scan${query}`,
+    JSON.stringify({ parcel, depot, at, route: "R1", status: "arrive", due: 0, signer: "" }),
+  );
+export const close = (depot: string, through: string) =>
+  call("POST", `${node(`${depot}-a`).url}/v1/close`, JSON.stringify({ through }));
+
+export async function exported(page: Page) {
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "Export CSV" }).click(),
+  ]);
+  return readFileSync(await download.path(), "utf8");
+}
 
 let browser: Browser;
 beforeAll(async () => {
@@ -25,7 +47,12 @@ afterAll(() => browser.close());
 /** `troubles` gathers uncaught errors, dialogs, and whatever the page's policy had to block. */
 export async function openPage(troubles: string[]): Promise<Page> {
   const colorScheme = process.env.DARK ? "dark" : "light";
-  const page = await browser.newPage({ viewport: { width: 1360, height: 800 }, colorScheme });
+  const page = await browser.newPage({
+    viewport: { width: 1360, height: 800 },
+    colorScheme,
+    // The fleet was founded a moment ago, so the browser does not know its authority.
+    ignoreHTTPSErrors: hasTls,
+  });
   page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => troubles.push(String(error)));
   page.on("dialog", (dialog) => troubles.push(dialog.message()));
@@ -43,11 +70,11 @@ export async function shoot(page: Page, name: string) {
   await page.screenshot({ path: `${process.env.SHOTS}/${name}.png` });
 }
 
-export async function call(method: string, url: string, body: string) {
+export async function call(method: string, url: string, body?: string) {
   const headers = { Authorization: `Bearer ${cluster.token}` };
   for (;;) {
     const reply = await fetch(url, { method, headers, body });
-    if (reply.ok) return;
+    if (reply.ok) return reply.text();
     if (reply.status !== 503) throw new Error(`${url}: ${await reply.text()}`);
     await new Promise((wake) => setTimeout(wake, 200));
   }

@@ -45,3 +45,9 @@ test("a silent depot stands still, even for a program that has never heard from 
     )[0]!.stillSince;
   expect([stillSince(HOUR), stillSince(0)]).toEqual([2 * HOUR, undefined]);
 });
+
+test("a depot that has closed far enough, and is reading its log, is not blamed", () => {
+  const closes = { scan: { through: 25 * HOUR, count: 0, since: 0 } };
+  const depot = { depot: "behind", epoch: 0, owner: "", replica: "", spares: [], admitted: true };
+  expect(holdersOf(waiting, { ...fleet, depots: [{ ...depot, closes }] }, manual)).toEqual([]);
+});

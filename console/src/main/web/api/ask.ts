@@ -34,7 +34,7 @@ type Line = Partial<Answer> & {
 /** Runs a program once over history. Only the node's last line makes the answers complete. */
 export async function ask(
   source: string,
-  start: number | undefined,
+  { start, through }: { start?: number; through: string },
   signal: AbortSignal,
   show: (asked: Asked) => void,
 ) {
@@ -42,7 +42,9 @@ export async function ask(
   const tell = () => show({ ...asked, answers: [...asked.answers] });
   tell();
   try {
-    const query = start === undefined ? "" : `&start=${start}`;
+    const query =
+      (start === undefined ? "" : `&start=${start}`) +
+      (through && `&through=${encodeURIComponent(through)}`);
     const init = { method: "POST", body: source, signal };
     const response = await request(`ask?progress=true${query}`, init);
     const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();

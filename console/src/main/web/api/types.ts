@@ -108,6 +108,7 @@ export type Depot = {
   allowance_ms?: number;
   allowance_needed_ms?: number;
   backfilling?: number;
+  takes_facts?: boolean;
 };
 export type TallyNode = {
   node: string;
@@ -149,7 +150,9 @@ export type Program = {
   id: number;
   author: string;
   priority: Priority;
+  /** That of its newest rules. */
   start: number | null;
+  first_start: number | null;
   since: number;
   through: number | null;
   answers: number;
@@ -168,6 +171,7 @@ export type Estimate = {
 };
 export type ProgramDetail = {
   source: string;
+  etag?: string;
   stopped_twins: { shard: number; node: string; reason: string }[];
   meters: {
     bytes_from_depots?: number;

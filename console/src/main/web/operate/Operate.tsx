@@ -6,7 +6,8 @@ import { Badge, Bar, Filter, matcher, Stat } from "../ui/Bits";
 import { Loaded, Notice } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { LinkBadge } from "../why/DepotMap";
-import { isSilent, lagOf, lagText } from "../why/lag";
+import { isSilent, lagOf, lagText, takesNoFacts } from "../why/lag";
+import { Troubles } from "../why/Troubles";
 
 const TONES = {
   serving: "good",
@@ -78,6 +79,7 @@ export function Operate() {
     <Loaded query={useFleet()}>
       {(fleet) => (
         <div className="page">
+          <Troubles />
           <Summary fleet={fleet} />
           <div className="nodes">
             {fleet.tallies.map((node) => (
@@ -102,7 +104,10 @@ function Summary({ fleet: { tallies, twins, depots } }: { fleet: Fleet }) {
   const lost = shards.filter((shard) =>
     twins.every((twin) => twin.shard !== shard || !("programs" in twin)),
   );
-  const heard = depots.filter((depot) => depot.closes && !isSilent(depot));
+  const working = depots.filter(
+    (depot) => depot.closes && !isSilent(depot) && !takesNoFacts(depot),
+  );
+  const refusing = depots.filter(takesNoFacts).map((depot) => depot.depot);
   const silent = depots.filter(isSilent).map((depot) => depot.depot);
   const spared = depots.filter((depot) => depot.spares.length > 0);
   const late = depots.filter(lateOf);
@@ -117,12 +122,18 @@ function Summary({ fleet: { tallies, twins, depots } }: { fleet: Fleet }) {
           No twin of shard {lost.join(", ")} replies to this node. Answers wait until one is back.
         </Notice>
       )}
+      {refusing.length > 0 && (
+        <Notice tone="bad">
+          Scans are refused at <b>{listed(refusing, 5)}</b>. A depot takes no facts until both its
+          members reply, or a spare has taken over.
+        </Notice>
+      )}
       <div className="stats">
         <Stat label="Tally nodes serving" {...part(serving, tallies)} />
         <Stat label="Twins current" {...part(current, twins)}>
           for {some(shards.length, "shard")}
         </Stat>
-        <Stat label="Depots heard" {...part(heard, depots)}>
+        <Stat label="Depots serving" {...part(working, depots)}>
           {silent.length > 0 && `silent: ${listed(silent, 2)}`}
         </Stat>
         <Stat label="Depots with a spare" value={part(spared, depots).value}>

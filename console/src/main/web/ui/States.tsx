@@ -1,9 +1,13 @@
 import type { UseQueryResult } from "@tanstack/react-query";
 import { CircleAlert, LoaderCircle, type LucideIcon, TriangleAlert } from "lucide-react";
-import { Component, type ReactNode } from "react";
+import { Children, Component, type ReactNode } from "react";
 import { moment } from "../format";
 
 export type Tone = "good" | "warn" | "bad" | "info" | "plain";
+
+/** The nodes put code between backticks. */
+export const Prose = ({ text }: { text: string }) =>
+  text.split("`").map((part, i) => (i % 2 ? <code key={i}>{part}</code> : part));
 
 export const Loading = () => (
   <div className="state loading" role="status">
@@ -35,7 +39,9 @@ export function Failure({ error, retry }: { error: Error; retry: () => void }) {
     <div className="state bad" role="alert">
       <CircleAlert />
       <h3>This could not be loaded</h3>
-      <p>{error.message}</p>
+      <p>
+        <Prose text={error.message} />
+      </p>
       <button onClick={retry}>Try again</button>
     </div>
   );
@@ -45,7 +51,11 @@ export function Notice({ tone, children }: { tone: Tone; children: ReactNode }) 
   return (
     <div className={`notice ${tone}`} role="alert">
       <TriangleAlert />
-      <div>{children}</div>
+      <div>
+        {Children.map(children, (child) =>
+          typeof child === "string" ? <Prose text={child} /> : child,
+        )}
+      </div>
     </div>
   );
 }

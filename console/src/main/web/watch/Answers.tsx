@@ -1,26 +1,31 @@
-import { ChartColumn, Download, Hourglass, ListTree, Pause, Play, Stamp, Zap } from "lucide-react";
+import { ChartColumn, Hourglass, ListTree, Pause, Play, Stamp, Zap } from "lucide-react";
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
-import type { Relation, Row } from "../api/types";
-import { cell, count, need, some, time } from "../format";
-import { Badge, Filter, matcher, Tabs } from "../ui/Bits";
+import type { Program, Relation, Row } from "../api/types";
+import { count, need, some, time } from "../format";
+import { Badge, Filter, Tabs } from "../ui/Bits";
 import { Chart } from "../ui/Chart";
 import { rowColumns } from "../ui/rowColumns";
-import { Empty, Loading, Notice } from "../ui/States";
-import { NoMatch, Table, type TableColumn } from "../ui/Table";
+import { Empty, Loading, Notice, Prose } from "../ui/States";
+import { Table, type TableColumn } from "../ui/Table";
 import { HeldBackNotice } from "../why/Holders";
-import { csv, download } from "./csv";
 import { Explain } from "./Explain";
 import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
+import { rowFilter } from "./filter";
 import { Seal } from "./Seal";
+import { useExport } from "./useExport";
 
 const LINKS = {
   connecting: <Badge tone="plain">connecting</Badge>,
+  loading: <Badge tone="plain">loading</Badge>,
   live: <Badge tone="good">live</Badge>,
   lost: <Badge tone="warn">reconnecting</Badge>,
   refused: <Badge tone="bad">stopped</Badge>,
 };
+
+const NO_MATCH =
+  "Nothing matches the filter. It compares whole values: put one with spaces in quotes, or write `column~text` for a part.";
 
 const SEAL: TableColumn<Kept> = {
   title: "Final because",
@@ -47,15 +52,14 @@ function useFeed(name: string): Snapshot {
   return snapshot;
 }
 
-function filtered(answers: Kept[], relation: Relation, filter: string) {
-  const own = answers.filter((answer) => answer.relation === relation.name);
-  const matches = matcher(filter);
-  const text = ({ row }: Kept) =>
-    relation.columns.map(({ name, type }) => `${name}=${cell(row[name], type)}`).join(" ");
-  return filter.trim() ? own.filter((answer) => matches(text(answer))) : own;
+/** Whether the feed lacks answers that the program already had when the page was opened. */
+function isLoading({ answers, dropped, through, expired }: Snapshot, atOpening: Program) {
+  const [reached, goal] = [through ?? -Infinity, atOpening.through ?? -Infinity];
+  if (expired !== undefined) return reached < goal;
+  return reached <= goal && answers.length + dropped < atOpening.answers;
 }
 
-export function Answers({ name, relations }: { name: string; relations: Relation[] }) {
+export function Answers({ program, relations }: { program: Program; relations: Relation[] }) {
   const outputs = relations.map((one) => one.name);
   const [output, setOutput] = useState(outputs[0] ?? "");
   const relation = relations.find((one) => one.name === output);
@@ -63,29 +67,39 @@ export function Answers({ name, relations }: { name: string; relations: Relation
   return (
     <>
       {outputs.length > 1 && <Tabs tabs={outputs} chosen={output} onChoose={setOutput} />}
-      <Output name={name} relation={relation} />
+      <Output program={program} relation={relation} />
     </>
   );
 }
 
-function Output({ name, relation }: { name: string; relation: Relation }) {
+function Output({ program, relation }: { program: Program; relation: Relation }) {
+  const { name } = program;
   const live = useFeed(name);
+  const [atOpening] = useState(program);
+  const link = live.link === "live" && isLoading(live, atOpening) ? "loading" : live.link;
   const [paused, setPaused] = useState<Snapshot>();
   const { answers, through, dropped } = paused ?? live;
   const [filter, setFilter] = useState("");
   const [open, setOpen] = useState<Kept>();
   const [explained, setExplained] = useState<{ row?: Row }>();
   const [charted, setCharted] = useState(false);
-  const wanted = useDeferredValue(filter);
-  const rows = useMemo(() => filtered(answers, relation, wanted), [answers, relation, wanted]);
+  const typed = useMemo(() => rowFilter(filter, relation), [filter, relation]);
+  const wanted = useDeferredValue(typed);
+  const rows = useMemo(
+    () => answers.filter((one) => one.relation === relation.name && wanted.passes(one.row)),
+    [answers, relation, wanted],
+  );
+  const exporting = useExport(name, relation, typed);
   const own = useMemo(() => rowColumns(relation, rows), [relation, rows]);
   const sealed = open?.relation === relation.name ? open : undefined;
   const unseen = live.answers.length + live.dropped - answers.length - dropped;
   const nothing =
-    live.link === "connecting" ? (
+    link === "connecting" || link === "loading" ? (
       <Loading />
-    ) : wanted.trim() ? (
-      <NoMatch />
+    ) : filter.trim() ? (
+      <p className="none">
+        <Prose text={wanted.problem ?? NO_MATCH} />
+      </p>
     ) : (
       <NoAnswers name={name} />
     );
@@ -108,11 +122,12 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
           These answers are complete only without what was lost at {live.writtenOff.join(", ")}.
         </Notice>
       )}
+      {exporting.notice}
       <HeldBackNotice name={name} />
       <div className="toolbar">
         <Filter label="Filter, as in depot=d007" value={filter} onChange={setFilter} />
-        {paused ? <Badge tone="plain">paused, {count(unseen)} new</Badge> : LINKS[live.link]}
-        <span className="muted grow">
+        {paused ? <Badge tone="plain">paused, {count(unseen)} new</Badge> : LINKS[link]}
+        <span className="muted grow whole">
           {some(rows.length, "answer")}
           {through !== null && ` · complete through ${time(through)}`}
         </span>
@@ -135,12 +150,7 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
             </>
           )}
         </button>
-        <button
-          disabled={rows.length === 0}
-          onClick={() => download(`${relation.name}.csv`, csv(relation, rows))}
-        >
-          <Download /> Export CSV
-        </button>
+        {exporting.button}
       </div>
       {charted && <Chart key={relation.name} relation={relation} rows={rows} />}
       {explained && (

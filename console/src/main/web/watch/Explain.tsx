@@ -4,6 +4,7 @@ import { parseExactly } from "../api/exact";
 import { programPath, request } from "../api/http";
 import type { Explanation, Reason, Relation, Row } from "../api/types";
 import { cell, listed, need, time } from "../format";
+import { parseSymbol, timeParameter } from "../typed";
 import { Badge, Dialog } from "../ui/Bits";
 import { Loading, Notice, type Tone } from "../ui/States";
 
@@ -26,12 +27,9 @@ const LABELS: Record<Reason["kind"], [Tone, string]> = {
 
 /** Numbers go as they were typed, since parsing would round large ones. */
 function valueOf(text: string, type: string): string {
-  const typed = text.trim();
   if (type === "symbol") return JSON.stringify(text);
-  if (/^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(typed)) return typed;
-  // The console shows times in UTC, with a space and no offset.
-  const isShown = type === "time" && /^[\d-]+ [\d:.]+$/.test(typed);
-  return JSON.stringify(isShown ? `${typed.replace(" ", "T")}Z` : typed);
+  const typed = type === "time" ? timeParameter(text) : text;
+  return /^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(typed) ? typed : JSON.stringify(typed);
 }
 
 /** Explains `row`, or with none, a row that the reader describes. */
@@ -47,9 +45,9 @@ export function Explain(props: {
   const why = useMutation({
     mutationFn: async () => {
       const given = relation.columns
-        .filter(({ name }) => row || typed[name])
+        .filter(({ name }) => row || typed[name]?.trim())
         .map(({ name, type }) => {
-          const text = row ? String(row[name]) : typed[name]!;
+          const text = row ? String(row[name]) : parseSymbol(typed[name]!);
           return `${JSON.stringify(name)}:${valueOf(text, type)}`;
         });
       const body = `{"relation":${JSON.stringify(relation.name)},"row":{${given.join(",")}}}`;

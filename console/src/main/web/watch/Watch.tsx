@@ -90,9 +90,11 @@ function Watched({ program }: { program: Program }) {
     <section className="pane">
       <div className="toolbar title">
         <h1>{program.name}</h1>
-        <span className="muted grow">
+        <span className="muted grow whole">
           by {program.author},{" "}
-          {program.start === null ? "all answers" : `answers after ${time(program.start)}`}
+          {program.first_start === null
+            ? "all answers"
+            : `answers after ${time(program.first_start)}`}
           {program.since !== 0 && ` on facts since ${time(program.since)}`}
         </span>
         <ChangePriority program={program} />
@@ -107,7 +109,7 @@ function Watched({ program }: { program: Program }) {
       </div>
       <Suspension program={program} />
       <Loaded query={outputs}>
-        {(relations) => <Answers name={program.name} relations={relations} />}
+        {(relations) => <Answers program={program} relations={relations} />}
       </Loaded>
     </section>
   );

@@ -25,6 +25,9 @@ export type Snapshot = {
 };
 export const NOTHING: Snapshot = { answers: [], dropped: 0, through: null, link: "connecting" };
 
+export const keyOf = ({ relation, row }: Answer) =>
+  JSON.stringify([relation, ...Object.values(row).map(String)]);
+
 type Connect = (init: RequestInit) => Promise<Response>;
 
 /** One program's answers, each once, across any number of broken connections. */
@@ -91,7 +94,7 @@ export class Feed {
   private take({ event, id, data }: EventSourceMessage) {
     if (event === "answer") {
       const answer = parseExactly<Answer>(data);
-      const key = JSON.stringify([answer.relation, ...Object.values(answer.row).map(String)]);
+      const key = keyOf(answer);
       if (!this.kept.has(key)) this.kept.set(key, { ...answer, key });
       if (this.kept.size > 1.1 * MOST_KEPT) this.trim();
       this.change({});

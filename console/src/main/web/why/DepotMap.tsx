@@ -5,7 +5,17 @@ import { count, duration, moment, some, time } from "../format";
 import { Badge } from "../ui/Bits";
 import { Empty } from "../ui/States";
 import { Table, type TableColumn } from "../ui/Table";
-import { type Band, bandOf, BANDS, isBehind, isSilent, lagOf, lagText, worstFirst } from "./lag";
+import {
+  type Band,
+  bandOf,
+  BANDS,
+  isBehind,
+  isSilent,
+  lagOf,
+  lagText,
+  takesNoFacts,
+  worstFirst,
+} from "./lag";
 
 /** With no more than this, each square has room for its name. */
 const NAMED = 60;
@@ -26,6 +36,7 @@ export function LinkBadge({ depot }: { depot: Depot }) {
   if (depot.closed_ahead_through !== undefined) return <Badge tone="plain">closed ahead</Badge>;
   if (depot.silent_ms === undefined)
     return <Badge tone="plain">{depot.admitted ? "not known" : "joining"}</Badge>;
+  if (takesNoFacts(depot)) return <Badge tone="bad">takes no facts</Badge>;
   return isSilent(depot) ? (
     <Badge tone="bad">silent for {duration(depot.silent_ms)}</Badge>
   ) : (
@@ -72,7 +83,7 @@ export function DepotMap({ fleet, schema }: { fleet: Fleet; schema: Schema }) {
         </div>
         <div className="legend">
           {(Object.keys(BANDS) as Band[])
-            .filter((band) => bands[band] || (band !== "unknown" && band !== "retired"))
+            .filter((band) => bands[band] || !["refusing", "unknown", "retired"].includes(band))
             .map((band) => (
               <span key={band}>
                 <i className={`square ${band}`} /> {BANDS[band]}{" "}

@@ -1,22 +1,31 @@
 import { useState } from "react";
-import { useHeld } from "../api/queries";
-import { count, listed } from "../format";
+import { useHeld, useOutputs } from "../api/queries";
+import type { Program, Row } from "../api/types";
+import { cell, count, listed } from "../format";
 import { Badge } from "../ui/Bits";
 import { Loaded } from "../ui/States";
 
 const MOST_SHOWN = 50;
 
 /** What would be answers but for the depots that are behind. It is never shown among the answers. */
-export function Held({ name }: { name: string }) {
+export function Held({ program }: { program: Program }) {
   const [open, setOpen] = useState(false);
   return open ? (
-    <HeldRows name={name} />
+    <HeldRows program={program} />
   ) : (
     <button onClick={() => setOpen(true)}>Show what is held back</button>
   );
 }
 
-function HeldRows({ name }: { name: string }) {
+function HeldRows({ program }: { program: Program }) {
+  const { name } = program;
+  const outputs = useOutputs(program).data;
+  const valuesOf = (relation: string, row: Row) => {
+    const columns = outputs?.find((one) => one.name === relation)?.columns;
+    return Object.entries(row).map(([column, value]) =>
+      cell(value, columns?.find((one) => one.name === column)?.type ?? ""),
+    );
+  };
   return (
     <Loaded query={useHeld(name)}>
       {({ held, incomplete }) => (
@@ -29,7 +38,7 @@ function HeldRows({ name }: { name: string }) {
             <p key={i}>
               <Badge tone="warn">not final</Badge>{" "}
               <code>
-                {relation}({Object.values(row).map(String).join(", ")})
+                {relation}({valuesOf(relation, row).join(", ")})
               </code>{" "}
               <span className="muted">awaits {listed(awaits, 3)}</span>
             </p>

@@ -8,7 +8,16 @@ import { Loaded, Notice } from "../ui/States";
 import { Held } from "./Held";
 import { Suspension } from "../watch/Actions";
 import { namesOf } from "./Holders";
-import { dueOf, type Holder, holdersOf, isSilent, outputUsed, quotaTone, workUsed } from "./lag";
+import {
+  dueOf,
+  type Holder,
+  holdersOf,
+  isOverdue,
+  isSilent,
+  outputUsed,
+  quotaTone,
+  workUsed,
+} from "./lag";
 
 const MOST_SHOWN = 20;
 
@@ -52,7 +61,7 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
               </Notice>
             ))}
             <Loaded query={waiting}>
-              {(all) => <Verdict name={program.name} waiting={all} fleet={fleet} schema={schema} />}
+              {(all) => <Verdict program={program} waiting={all} fleet={fleet} schema={schema} />}
             </Loaded>
           </>
         )}
@@ -65,12 +74,12 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
 }
 
 function Verdict({
-  name,
+  program,
   waiting,
   fleet,
   schema,
 }: {
-  name: string;
+  program: Program;
   waiting: Waiting[];
   fleet: Fleet;
   schema: Schema;
@@ -96,7 +105,7 @@ function Verdict({
             And {count(holders.length - MOST_SHOWN)} more, which are less far behind.
           </p>
         )}
-        <Held name={name} />
+        <Held program={program} />
       </div>
     );
   }
@@ -109,6 +118,15 @@ function Verdict({
           If you expect one, the facts that it follows from have not reached the tally nodes, or the
           rules do not derive it. A trial on sample facts tells which.
         </p>
+      </div>
+    );
+  }
+  if (waiting.some((one) => isOverdue(one, fleet, schema))) {
+    return (
+      <div className="verdict">
+        <h3>It is still reading the history</h3>
+        <p>The depots have closed as far as its next answers need, and are sending their facts.</p>
+        {unheard}
       </div>
     );
   }

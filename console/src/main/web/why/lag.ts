@@ -14,12 +14,15 @@ export const BANDS = {
   hour: "under 1 h",
   hours: "1 h or more",
   silent: "silent",
+  refusing: "takes no facts",
   unknown: "not known",
   retired: "closed ahead, left or written off",
 };
 export type Band = keyof typeof BANDS;
 
 export const isSilent = (depot: Depot) => (depot.silent_ms ?? 0) > SILENT_MS && !isRetired(depot);
+export const takesNoFacts = (depot: Depot) =>
+  depot.takes_facts === false && !isRetired(depot) && !isSilent(depot);
 /** No answer waits for such a depot, so it may be switched off. */
 const isRetired = ({ closes, closed_ahead_through }: Depot) =>
   closed_ahead_through !== undefined ||
@@ -36,12 +39,13 @@ export function bandOf(depot: Depot, schema: Schema): Band {
   if (!depot.closes) return "unknown";
   if (isRetired(depot)) return "retired";
   if (isSilent(depot)) return "silent";
+  if (takesNoFacts(depot)) return "refusing";
   if (lag <= graceOf(schema)) return "on-time";
   return lag < 60_000 ? "minute" : lag < 600_000 ? "minutes" : lag < 3_600_000 ? "hour" : "hours";
 }
 
 export const isBehind = (depot: Depot, schema: Schema) =>
-  isSilent(depot) || lagOf(depot) > graceOf(schema);
+  isSilent(depot) || takesNoFacts(depot) || lagOf(depot) > graceOf(schema);
 
 export const worstFirst = (a: Depot, b: Depot) =>
   lagOf(a) === lagOf(b) ? Number(isSilent(b)) - Number(isSilent(a)) : lagOf(b) - lagOf(a);
@@ -61,14 +65,21 @@ export type Holder = Waiting & {
   silent: boolean;
 };
 
+export const isOverdue = ({ stream, needed }: Waiting, fleet: Fleet, schema: Schema) =>
+  needed <= dueOf(stream, fleet, schema) - graceOf(schema);
+
+/** It has made the close that is needed, and is still reading its log for this program. */
+const isOnlyReading = ({ stream, needed }: Waiting, depot?: Depot) =>
+  !!depot && !isSilent(depot) && (depot.closes?.[stream]?.through ?? -Infinity) >= needed;
+
 /**
  * A program that looks a day ahead always waits for every depot, which is nobody's fault. A depot
- * holds it back only if the time that is needed has come.
+ * holds it back only if the time that is needed has come, and it has not closed that far or is silent.
  */
 export function holdersOf(waiting: Waiting[], fleet: Fleet, schema: Schema): Holder[] {
   const depots = new Map(fleet.depots.map((depot) => [depot.depot, depot]));
   return waiting
-    .filter(({ stream, needed }) => needed <= dueOf(stream, fleet, schema) - graceOf(schema))
+    .filter((one) => isOverdue(one, fleet, schema) && !isOnlyReading(one, depots.get(one.depot)))
     .map((one) => {
       const depot = depots.get(one.depot);
       const close = depot?.closes?.[one.stream];

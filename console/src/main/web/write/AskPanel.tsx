@@ -4,11 +4,13 @@ import { ask, type Asked, MOST_ANSWERS } from "../api/ask";
 import { json } from "../api/http";
 import type { Fleet, Schema } from "../api/types";
 import { count, some, time } from "../format";
+import { timeParameter } from "../typed";
 import { Badge, Tabs } from "../ui/Bits";
 import { Chart } from "../ui/Chart";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Notice } from "../ui/States";
 import { Table } from "../ui/Table";
+import { useRemembered } from "../ui/useRemembered";
 import { csv, download } from "../watch/csv";
 
 const HOUR = 3_600_000;
@@ -29,8 +31,12 @@ async function startOf(span: number, schema: Schema): Promise<number | undefined
 
 export function AskPanel(props: { source: string; schema: Schema; ready: boolean }) {
   const { source, schema, ready } = props;
-  const [span, setSpan] = useState<number>(schema.clock === "wall" ? HOUR : 0);
-  const [asked, setAsked] = useState<Asked & { source: string }>();
+  const [span, setSpan] = useRemembered<number>("ask.span", schema.clock === "wall" ? HOUR : 0);
+  const [asked, setAsked] = useRemembered<(Asked & { source: string }) | undefined>(
+    "ask.outcome",
+    undefined,
+  );
+  const [through, setThrough] = useRemembered("ask.through", "");
   const running = useRef<AbortController>(undefined);
   useEffect(() => () => running.current?.abort(), []);
 
@@ -39,7 +45,8 @@ export function AskPanel(props: { source: string; schema: Schema; ready: boolean
     const own = (running.current = new AbortController());
     const show = (news: Asked) => running.current === own && setAsked({ ...news, source });
     try {
-      await ask(source, await startOf(span, schema), own.signal, show);
+      const times = { start: await startOf(span, schema), through: timeParameter(through) };
+      await ask(source, times, own.signal, show);
     } catch (error) {
       show({ state: "failed", answers: [], outputs: [], trouble: (error as Error).message });
     }
@@ -56,6 +63,15 @@ export function AskPanel(props: { source: string; schema: Schema; ready: boolean
             </option>
           ))}
         </select>
+        <label htmlFor="ask-through">through</label>
+        <input
+          id="ask-through"
+          size={17}
+          placeholder="the last close"
+          title="A time in UTC, such as 2026-03-02 08:00. The question waits until every depot has closed that far."
+          value={through}
+          onChange={(event) => setThrough(event.target.value)}
+        />
         <span className="grow" />
         {asked?.state === "running" ? (
           <button onClick={() => running.current?.abort()}>

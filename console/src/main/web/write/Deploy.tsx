@@ -1,40 +1,80 @@
-import { useMutation } from "@tanstack/react-query";
+import { useMutation, useQuery } from "@tanstack/react-query";
 import { useState } from "react";
 import { useLocation } from "wouter";
-import { programPath, text } from "../api/http";
-import { cache } from "../api/queries";
-import type { Accepted, Priority, Schema } from "../api/types";
+import { json, programPath, text } from "../api/http";
+import { cache, refreshPrograms, usePrograms } from "../api/queries";
+import type { Accepted, Priority, ProgramDetail, Schema } from "../api/types";
+import { timeParameter } from "../typed";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 import { CostEstimate } from "./CostEstimate";
+import { DeployOptions, type Options } from "./DeployOptions";
 import { COORDINATION } from "./verdicts";
 
+/** The program that a draft is a copy of, with its text at that time. */
+export type Original = { name: string; source: string };
+
 export function Deploy({
+  original,
   source,
   analysis,
   schema,
   onClose,
+  onDeployed,
 }: {
+  original?: Original;
   source: string;
   analysis: Accepted;
   schema: Schema;
   onClose: () => void;
+  onDeployed: (name: string) => void;
 }) {
-  const [name, setName] = useState(Object.keys(analysis.outputs)[0] ?? "");
+  const [name, setName] = useState(original?.name ?? Object.keys(analysis.outputs)[0] ?? "");
   const [start, setStart] = useState("");
-  const [priority, setPriority] = useState<Priority>("normal");
-  const query = new URLSearchParams();
-  if (start.trim()) query.set("start", start.trim());
-  if (priority !== "normal") query.set("priority", priority);
+  const [options, setOptions] = useState<Options>({});
+  const programs = usePrograms();
+  const running = programs.data?.find((one) => one.name === name);
+  // It is read once, so that a replacement is refused if another has come between.
+  const replaced = useQuery({
+    queryKey: ["replaced", name],
+    queryFn: ({ signal }) => json<ProgramDetail>(programPath(name), { signal }),
+    enabled: !!running,
+    staleTime: Infinity,
+    gcTime: 0,
+  });
+  const [chosen, setPriority] = useState<Priority>();
+  const priority = chosen ?? running?.priority ?? "normal";
+  const query = new URLSearchParams(
+    Object.entries({
+      ...options,
+      start: timeParameter(start),
+      since: timeParameter(options.since ?? ""),
+      priority: running || priority === "normal" ? "" : priority,
+    }).filter(([, value]) => value),
+  );
   const [, go] = useLocation();
   const deploy = useMutation({
-    mutationFn: () =>
-      text(programPath(name) + (query.size > 0 ? `?${query}` : ""), {
-        method: "PUT",
-        body: source,
-      }),
+    mutationFn: async () => {
+      const path = programPath(name);
+      if (!running)
+        return void (await text(`${path}${query.size > 0 ? "?" : ""}${query}`, {
+          method: "PUT",
+          body: source,
+        }));
+      const etag = replaced.data?.etag;
+      const headers: HeadersInit = etag ? { "If-Match": etag } : {};
+      await text(`${path}?replace=true&${query}`, { method: "PUT", body: source, headers });
+      if (priority === running.priority) return;
+      await text(`${path}/priority`, { method: "PUT", body: JSON.stringify({ priority }) }).catch(
+        (error: Error) => {
+          throw new Error(`It has these rules now, but not that priority. ${error.message}`);
+        },
+      );
+    },
+    onError: () => Promise.all([refreshPrograms(), running && replaced.refetch()]),
     onSuccess: () => {
+      onDeployed(name);
       // An older list would say that there is no such program.
       cache.removeQueries({ queryKey: ["fleet/programs"] });
       go(`/watch/${name}`);
@@ -46,7 +86,7 @@ export function Deploy({
   const leaving = [...new Set(inTheClear)];
   const asTokens = [...new Set(analysis.leaves.flatMap((one) => one.tokens))];
   return (
-    <Dialog title="Deploy to the fleet" onClose={onClose} onSubmit={deploy.mutate}>
+    <Dialog title="Deploy to the fleet" onClose={onClose} onSubmit={() => deploy.mutate()}>
       <label>
         Name
         <input
@@ -57,21 +97,36 @@ export function Deploy({
           onChange={(event) => setName(event.target.value)}
         />
       </label>
+      {running && (
+        <Notice tone="warn">
+          <b>{name}</b> by {running.author} is running. Replace it, and this draft becomes its next
+          version: its answers and subscribers stay. For a separate program, choose another name.
+          {replaced.data &&
+            original?.name === name &&
+            ![original.source, source].includes(replaced.data.source) &&
+            " Its rules have changed since you opened this copy, and replacing them undoes that."}
+          {replaced.error && ` ${replaced.error.message}`}
+        </Notice>
+      )}
       <label>
         Give answers from
         <input
-          placeholder={schema.clock === "wall" ? "now" : "the beginning"}
+          placeholder={
+            running ? "as soon as possible" : schema.clock === "wall" ? "now" : "the beginning"
+          }
           value={start}
           onChange={(event) => setStart(event.target.value)}
         />
         <small>
-          A time such as 2026-03-02T08:00:00Z. The depots read as far back as those answers need.
+          Its <code>start</code>: a time in UTC, such as 2026-03-02 08:00. The depots read as far
+          back as those answers need.
         </small>
       </label>
       <label>
         Priority
         <PrioritySelect value={priority} onChange={setPriority} />
       </label>
+      <DeployOptions advice={deploy.error?.message ?? ""} options={options} onChange={setOptions} />
       <ul>
         {Object.entries(analysis.outputs).map(([output, { coordination }]) => (
           <li key={output}>
@@ -109,8 +164,11 @@ export function Deploy({
         <button type="button" onClick={onClose}>
           Cancel
         </button>
-        <button className="primary" disabled={deploy.isPending}>
-          {deploy.isPending ? "Deploying…" : "Deploy"}
+        <button
+          className="primary"
+          disabled={deploy.isPending || programs.isPending || replaced.isLoading}
+        >
+          {deploy.isPending ? "Deploying…" : running ? "Replace" : "Deploy"}
         </button>
       </footer>
     </Dialog>

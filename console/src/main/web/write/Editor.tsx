@@ -4,10 +4,17 @@ import {
   closeBrackets,
   closeBracketsKeymap,
 } from "@codemirror/autocomplete";
-import { defaultKeymap, history, historyKeymap, isolateHistory } from "@codemirror/commands";
+import {
+  defaultKeymap,
+  history,
+  historyField,
+  historyKeymap,
+  isolateHistory,
+} from "@codemirror/commands";
 import { bracketMatching } from "@codemirror/language";
 import { lintGutter, lintKeymap } from "@codemirror/lint";
 import { highlightSelectionMatches, searchKeymap } from "@codemirror/search";
+import { EditorState } from "@codemirror/state";
 import {
   EditorView,
   highlightActiveLine,
@@ -17,11 +24,16 @@ import {
 } from "@codemirror/view";
 import { type Ref, useEffect, useImperativeHandle, useRef } from "react";
 import type { Analysis, Schema } from "../api/types";
+import { useRemembered } from "../ui/useRemembered";
 import { completionFrom } from "./completion";
 import { colours, rules } from "./language";
 import { ruleMarks, showAnalysis } from "./marks";
 
-export type EditorHandle = { replace(text: string): void; select(from: number, to: number): void };
+export type EditorHandle = {
+  /** Returns the text that was there. */
+  replace(text: string): string;
+  select(from: number, to: number): void;
+};
 
 type Props = {
   ref: Ref<EditorHandle>;
@@ -35,11 +47,11 @@ type Props = {
 export function Editor({ ref, schema, initial, onChange, analysis }: Props) {
   const parent = useRef<HTMLDivElement>(null);
   const view = useRef<EditorView>(null);
+  const [left, setLeft] = useRemembered<{ doc: string } | undefined>("editor", undefined);
 
   useEffect(() => {
     const nonce = document.querySelector<HTMLMetaElement>("meta[property=csp-nonce]")?.nonce ?? "";
-    const made = new EditorView({
-      parent: parent.current!,
+    const config = {
       doc: initial,
       extensions: [
         EditorView.cspNonce.of(nonce),
@@ -69,9 +81,19 @@ export function Editor({ ref, schema, initial, onChange, analysis }: Props) {
         colours,
         ruleMarks,
       ],
-    });
+    };
+    // Undo goes on from where the page was left.
+    const saved = { history: historyField };
+    const state =
+      left?.doc === initial
+        ? EditorState.fromJSON(left, config, saved)
+        : EditorState.create(config);
+    const made = new EditorView({ parent: parent.current!, state });
     view.current = made;
-    return () => made.destroy();
+    return () => {
+      setLeft(made.state.toJSON(saved));
+      made.destroy();
+    };
     // From here on the editor owns the text.
   }, [schema]);
 
@@ -82,11 +104,13 @@ export function Editor({ ref, schema, initial, onChange, analysis }: Props) {
   useImperativeHandle(ref, () => ({
     replace(insert) {
       const editor = view.current!;
+      const before = editor.state.doc.toString();
       editor.dispatch({
         changes: { from: 0, to: editor.state.doc.length, insert },
         annotations: isolateHistory.of("full"),
       });
       editor.focus();
+      return before;
     },
     select(anchor, head) {
       const editor = view.current!;

@@ -1,9 +1,6 @@
 import { CircleAlert, TriangleAlert } from "lucide-react";
 import type { Diagnostic } from "../api/types";
-
-/** The compiler puts code between backticks. */
-const Prose = ({ text }: { text: string }) =>
-  text.split("`").map((part, i) => (i % 2 ? <code key={i}>{part}</code> : part));
+import { Prose } from "../ui/States";
 
 export function Problems({
   diagnostics,

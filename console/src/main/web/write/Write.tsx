@@ -8,7 +8,7 @@ import { some } from "../format";
 import { Badge, Tabs, useSettled } from "../ui/Bits";
 import { Empty, Loaded, Loading, Notice } from "../ui/States";
 import { AskPanel } from "./AskPanel";
-import { Deploy } from "./Deploy";
+import { Deploy, type Original } from "./Deploy";
 import { Editor, type EditorHandle } from "./Editor";
 import { examplesFor } from "./examples";
 import { Plan } from "./Plan";
@@ -17,6 +17,8 @@ import { RulesPanel, SchemaPanel } from "./Reference";
 import { TrialPanel } from "./TrialPanel";
 
 const DRAFT = "tallymark.draft";
+const ORIGINAL = "tallymark.original";
+const DISPLACED = "tallymark.displaced";
 const TYPING_MS = 300;
 const TABS = ["Plan", "Rules", "Trial", "Ask", "Schema"] as const;
 
@@ -29,6 +31,10 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
   const [source, setSource] = useState(
     () => localStorage.getItem(DRAFT) ?? examples[0]?.source ?? "",
   );
+  const [original, setOriginal] = useState<Original | undefined>(
+    () => JSON.parse(localStorage.getItem(ORIGINAL) ?? "null") ?? undefined,
+  );
+  const [displaced, setDisplaced] = useState(() => localStorage.getItem(DISPLACED) ?? "");
   const [tab, setTab] = useState<(typeof TABS)[number]>("Plan");
   const [deploying, setDeploying] = useState(false);
   const [trouble, setTrouble] = useState("");
@@ -45,12 +51,27 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
   const refused = latest?.accepted === false;
 
   useEffect(() => localStorage.setItem(DRAFT, source), [source]);
+  useEffect(() => localStorage.setItem(ORIGINAL, JSON.stringify(original ?? null)), [original]);
+  useEffect(() => localStorage.setItem(DISPLACED, displaced), [displaced]);
+
+  /** A draft with any work of its own in it is set aside, where a button brings it back. */
+  function open(text: string, copyOf?: string) {
+    const draft = editor.current!.replace(text);
+    const untouched = [text, original?.source, ...examples.map((one) => one.source)];
+    if (draft.trim() && !untouched.includes(draft)) setDisplaced(draft);
+    setOriginal(copyOf === undefined ? undefined : { name: copyOf, source: text });
+  }
+  // It is back, by that button or by undo.
+  if (displaced && source === displaced) {
+    setDisplaced("");
+    if (source !== original?.source) setOriginal(undefined);
+  }
   useEffect(() => {
     if (!from) return;
     json<ProgramDetail>(programPath(from)).then(
       (program) => {
         if (!editor.current) return;
-        editor.current.replace(program.source);
+        open(program.source, from);
         go("/write", { replace: true });
       },
       (error: Error) => setTrouble(error.message),
@@ -80,9 +101,7 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
             aria-label="Examples"
             value=""
             title="Undo brings your draft back"
-            onChange={(event) =>
-              editor.current?.replace(examples[Number(event.target.value)]!.source)
-            }
+            onChange={(event) => open(examples[Number(event.target.value)]!.source)}
           >
             <option value="" disabled>
               Start from an example…
@@ -100,6 +119,13 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
             <Rocket /> Deploy…
           </button>
         </div>
+        {displaced && (
+          <Notice tone="info">
+            Your earlier draft has been set aside.{" "}
+            <button onClick={() => open(displaced)}>Bring it back</button>{" "}
+            <button onClick={() => setDisplaced("")}>Discard it</button>
+          </Notice>
+        )}
         {trouble && <Notice tone="bad">{trouble}</Notice>}
         {query.error && (
           <Notice tone="warn">
@@ -137,6 +163,13 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
       </section>
       {deploying && ready && (
         <Deploy
+          original={original}
+          onDeployed={(name) =>
+            localStorage.setItem(
+              ORIGINAL,
+              JSON.stringify(name === original?.name ? { name, source } : null),
+            )
+          }
           source={source}
           analysis={ready}
           schema={schema}

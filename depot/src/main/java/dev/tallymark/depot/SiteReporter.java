@@ -65,6 +65,7 @@ final class SiteReporter {
                 allowance.get(),
                 time.gapMillis(),
                 time.isDisputed(),
+                lead.canCommit(),
                 lateness.recent(),
                 traffic.profile())
             .encode();

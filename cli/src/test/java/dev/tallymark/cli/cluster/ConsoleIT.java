@@ -3,6 +3,7 @@ package dev.tallymark.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import dev.tallymark.server.Json;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,22 +19,10 @@ class ConsoleIT {
 
   @Test
   void theConsoleWorksInABrowser(@TempDir Path temp) throws Exception {
-    Path chromium = chromium().orElseGet(() -> lacking("Chromium, on the PATH or in $CHROMIUM"));
-    if (!Files.exists(CONSOLE.resolve("node_modules/playwright-core"))) {
-      lacking("npm");
-    }
+    Path chromium = requireBrowser();
     try (var cluster =
         Cluster.up(temp, "--depots", 3, "--tallies", 2, "--clock", "manual", "--proxy")) {
-      Shell.succeed(
-          Shell.run(
-              "env",
-              "CLUSTER=" + cluster.dir().resolve("cluster.json"),
-              "CHROMIUM=" + chromium,
-              "NO_COLOR=1",
-              CONSOLE.resolve("build.sh"),
-              "npm",
-              "run",
-              "browser"));
+      browse(chromium, cluster, "");
       assertThat(cluster.node("d000-a").entry().get("start").toString())
           .as("a depot's class path")
           .doesNotContain("tallymark-console");
@@ -42,6 +31,42 @@ class ConsoleIT {
         cluster.node("t0").get("/assets/" + outside).is(404);
       }
     }
+  }
+
+  @Test
+  void andWithTlsSparesAndARetention(@TempDir Path temp) throws Exception {
+    Path chromium = requireBrowser();
+    String options = "--depots 2 --tallies 2 --clock manual --tls --spares --retain 7d";
+    try (var cluster = Cluster.up(temp, (Object[]) options.split(" "))) {
+      String authority =
+          Json.MAPPER.readTree(cluster.dir().resolve("cluster.json")).path("authority").asString();
+      browse(
+          chromium,
+          cluster,
+          Files.writeString(temp.resolve("authority.pem"), authority).toString());
+    }
+  }
+
+  private static void browse(Path chromium, Cluster cluster, String authorityFile)
+      throws Exception {
+    Shell.succeed(
+        Shell.run(
+            "env",
+            "CLUSTER=" + cluster.dir().resolve("cluster.json"),
+            "CHROMIUM=" + chromium,
+            "NODE_EXTRA_CA_CERTS=" + authorityFile,
+            "NO_COLOR=1",
+            CONSOLE.resolve("build.sh"),
+            "npm",
+            "run",
+            "browser"));
+  }
+
+  private static Path requireBrowser() {
+    if (!Files.exists(CONSOLE.resolve("node_modules/playwright-core"))) {
+      lacking("npm");
+    }
+    return chromium().orElseGet(() -> lacking("Chromium, on the PATH or in $CHROMIUM"));
   }
 
   private static Optional<Path> chromium() {

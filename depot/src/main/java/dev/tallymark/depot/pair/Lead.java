@@ -45,6 +45,7 @@ public final class Lead extends Session {
   private long replicaDurable;
   private long probe;
   private long probeAnswered;
+  private long lastAckAt;
   private boolean flushDue;
   private boolean syncing;
   private @Nullable Awaited awaited;
@@ -56,6 +57,7 @@ public final class Lead extends Session {
     log = self.log;
     clock = self.host.clock();
     sent = durable = replicaHeld = replicaDurable = log.length();
+    lastAckAt = clock.steadyMillis();
     log.commit(log.length());
     lastClose = log.origin();
     resend = new Alarm(clock, this::resendIfOverdue);
@@ -123,6 +125,11 @@ public final class Lead extends Session {
     return flights.isEmpty() ? 0 : clock.steadyMillis() - flights.getFirst().since();
   }
 
+  /** For people to look at: the replica has replied of late, and no entry has waited long. */
+  public boolean canCommit() {
+    return Math.max(clock.steadyMillis() - lastAckAt, stalledMillis()) < Member.IN_STEP_MILLIS;
+  }
+
   /** Asks whether the replica is there, unless something else has been sent since the last time. */
   void heartbeat() {
     if (!spoke) {
@@ -139,6 +146,7 @@ public final class Lead extends Session {
   @Override
   void receive(Message.InSession message) {
     if (message instanceof Message.Ack ack) {
+      lastAckAt = clock.steadyMillis();
       self.time.heard(ack.wallMillis());
       replicaHeld = Math.max(replicaHeld, ack.held());
       replicaDurable = Math.max(replicaDurable, ack.durable());

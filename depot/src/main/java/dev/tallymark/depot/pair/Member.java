@@ -41,7 +41,7 @@ public final class Member {
 
   private static final long FAST_TICK_MILLIS = 200;
   private static final long SLOW_TICK_MILLIS = 1000;
-  private static final long IN_STEP_MILLIS = 3500;
+  static final long IN_STEP_MILLIS = 3500;
   private static final long HEAVY_WEIGHT = 1 << 20;
 
   private final Self self;

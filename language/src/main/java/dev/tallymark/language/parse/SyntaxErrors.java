@@ -8,6 +8,7 @@ import dev.tallymark.language.text.Spelling;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -17,10 +18,16 @@ import org.antlr.v4.runtime.TokenStream;
 record SyntaxErrors(Places places, TokenStream tokens, int statementStart) {
   private static final List<String> DIRECTIVES =
       List.of(".decl", ".output", ".input", ".type", ".state", ".stream", ".static");
+  private static final String DURATIONS =
+      "a duration is a whole number and one of ms, s, m, h and d";
 
   Diagnostic describe(RulesParser parser) {
     Token found = tokens.LT(1);
-    return badToken(found).or(() -> commonSlip(found)).orElseGet(() -> unexpected(parser, found));
+    return badToken(found)
+        .or(() -> spelledUnit(found))
+        .or(this::notBeforeBraces)
+        .or(() -> commonSlip(found))
+        .orElseGet(() -> unexpected(parser, found));
   }
 
   private Optional<Diagnostic> badToken(Token token) {
@@ -33,7 +40,7 @@ record SyntaxErrors(Places places, TokenStream tokens, int statementStart) {
               error("this comment has no end", part(span, 2), "no `*/` follows");
           case RulesLexer.BAD_NUMBER ->
               error(quote(token) + " is neither a number nor a duration", span, "unknown unit")
-                  .help("a duration is a whole number and one of ms, s, m, h and d, as in `90m`");
+                  .help(DURATIONS + ", as in `90m`");
           case RulesLexer.STRAY -> stray(span);
           default -> null;
         });
@@ -53,6 +60,47 @@ record SyntaxErrors(Places places, TokenStream tokens, int statementStart) {
       case '#' -> error.help("comments begin with `//`");
       default -> error;
     };
+  }
+
+  /** As in {@code 6 hours}. */
+  private Optional<Diagnostic> spelledUnit(Token found) {
+    if (found.getTokenIndex() == statementStart
+        || (tokens.LA(-1) != RulesLexer.INTEGER && tokens.LA(-1) != RulesLexer.FLOAT)) {
+      return Optional.empty();
+    }
+    String unit =
+        switch (found.getText().toLowerCase(Locale.ROOT)) {
+          case "ms", "millis", "millisecond", "milliseconds" -> "ms";
+          case "s", "sec", "secs", "second", "seconds" -> "s";
+          case "m", "min", "mins", "minute", "minutes" -> "m";
+          case "h", "hr", "hrs", "hour", "hours" -> "h";
+          case "d", "day", "days" -> "d";
+          case "w", "week", "weeks" -> " * 7d";
+          default -> "";
+        };
+    if (unit.isEmpty() || tokens.LA(2) == RulesLexer.LPAREN || tokens.LA(2) == RulesLexer.LBRACE) {
+      return Optional.empty(); // an atom has that name, and a comma or a full stop is missing
+    }
+    Token number = tokens.LT(-1);
+    Span word = places.of(found);
+    var whole = new Span(word.source(), places.of(number).start(), word.end());
+    String example = number.getType() == RulesLexer.INTEGER ? number.getText() + unit : "90m";
+    return Optional.of(
+        error("a number and " + quote(found) + " are not a duration", whole, "not a duration")
+            .help(DURATIONS + ", with no space, as in `" + example + "`"));
+  }
+
+  /** The parser takes {@code not { ... }} for an atom, and so stops only inside the braces. */
+  private Optional<Diagnostic> notBeforeBraces() {
+    return openBracket()
+        .filter(
+            open -> open.getType() == RulesLexer.LBRACE && open.getTokenIndex() > statementStart)
+        .map(open -> tokens.get(open.getTokenIndex() - 1))
+        .filter(word -> word.getText().equalsIgnoreCase("not"))
+        .map(
+            word ->
+                error("there is no operator " + quote(word), places.of(word), "unknown operator")
+                    .help("write `!{ ... }`"));
   }
 
   private Optional<Diagnostic> commonSlip(Token found) {

@@ -37,6 +37,7 @@ final class CostsJson {
               .put("through", FleetJson.time(output.progress()))
               .put("answers", output.answers());
       one.setAll(StartJson.of(program));
+      one.put("first_start", StartJson.orNull(program.requestedStart().start()));
       output.suspended().ifPresent(reason -> one.put("suspended", reason));
       if (bills.get(program.id()) instanceof Leash.Bill bill) {
         one.putObject("cost")

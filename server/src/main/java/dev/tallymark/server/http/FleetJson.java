@@ -101,6 +101,7 @@ final class FleetJson {
       json.put("closed_ahead_through", site.status().closedAhead().orElseThrow().through());
     }
     if (view.reports().get(site.depot()) instanceof SiteReport report) {
+      json.put("takes_facts", report.takesFacts());
       report.allowanceMillis().ifPresent(millis -> json.put("allowance_ms", millis));
       report
           .lateness()

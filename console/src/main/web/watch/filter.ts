@@ -1,0 +1,85 @@
+import type { Column, Relation, Row, Value } from "../api/types";
+import { parseSymbol, parseTime, TIME } from "../typed";
+
+type Test = (row: Row) => boolean;
+
+/** A filter that cannot be understood passes no row, and has a `problem`. */
+export type RowFilter = { passes: Test; problem?: string };
+
+const OPERATOR = "!=|<=|>=|==|[=<>~]";
+const VALUE = String.raw`"(?:[^"\\]|\\.)*"|'[^']*'(?!\S)|${TIME.source}(?!\S)|\S+`;
+const NAME = String.raw`[\w?]+`;
+const TERM = new RegExp(
+  String.raw`(?<name>${NAME})\s*(?<operator>${OPERATOR})` +
+    String.raw`(?:(?:\s+(?!${NAME}\s*(?:${OPERATOR})))?(?<value>${VALUE}))?|(?<word>${VALUE})`,
+  "gi",
+);
+
+// Loose equality compares a number and a bigint exactly.
+const COMPARISONS: Record<string, (value: Value, wanted: Value) => boolean> = {
+  "=": (value, wanted) => value == wanted,
+  "==": (value, wanted) => value == wanted,
+  "!=": (value, wanted) => value != wanted,
+  "<": (value, wanted) => value < wanted,
+  "<=": (value, wanted) => value <= wanted,
+  ">": (value, wanted) => value > wanted,
+  ">=": (value, wanted) => value >= wanted,
+  "~": (value, wanted) => String(value).toLowerCase().includes(String(wanted).toLowerCase()),
+};
+
+/**
+ * Reads conditions such as `depot=d007 scans>=20`, which must all hold. A value with no column must
+ * be that of some column. Only `~` matches a part of a value.
+ */
+export function rowFilter(text: string, relation: Relation): RowFilter {
+  try {
+    const tests = [...text.matchAll(TERM)].map(({ groups }) => {
+      const { name, operator, value, word } = groups!;
+      return word === undefined
+        ? condition(columnOf(name!, relation), operator!, value ?? "")
+        : inAnyColumn(word, relation);
+    });
+    return { passes: (row) => tests.every((test) => test(row)) };
+  } catch (error) {
+    return { passes: () => false, problem: (error as Error).message };
+  }
+}
+
+function columnOf(name: string, { columns }: Relation): Column {
+  const column =
+    columns.find((one) => one.name === name) ??
+    columns.find((one) => one.name.toLowerCase() === name.toLowerCase());
+  if (column) return column;
+  const names = columns.map((one) => one.name).join(", ");
+  throw new Error(`There is no column \`${name}\`. The columns are ${names}.`);
+}
+
+function condition({ name, type }: Column, operator: string, text: string): Test {
+  if (operator === "~" && type !== "symbol") {
+    throw new Error(`\`~\` is for symbols. Give \`${name}\` a range with \`>=\` and \`<\`.`);
+  }
+  const wanted = valueOf(text, type);
+  if (wanted === undefined) {
+    const example = type === "time" ? "a time such as 2026-03-02 08:00" : "a number";
+    throw new Error(`\`${name}\` takes ${example}.`);
+  }
+  return (row) => COMPARISONS[operator]!(comparable(row[name]!, type), wanted);
+}
+
+function inAnyColumn(text: string, { columns }: Relation): Test {
+  const tests = columns
+    .filter(({ type }) => valueOf(text, type) !== undefined)
+    .map((column) => condition(column, "=", text));
+  return (row) => tests.some((test) => test(row));
+}
+
+/** A float that is not finite comes as a string. */
+const comparable = (value: Value, type: string) => (type === "float" ? Number(value) : value);
+
+function valueOf(typed: string, type: string): Value | undefined {
+  const text = parseSymbol(typed);
+  if (type === "symbol") return text;
+  if (type !== "float" && /^-?\d+$/.test(text)) return BigInt(text);
+  if (type === "time") return parseTime(text);
+  return text.trim() === "" || Number.isNaN(Number(text)) ? undefined : Number(text);
+}
