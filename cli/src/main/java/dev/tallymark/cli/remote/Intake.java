@@ -2,30 +2,24 @@ package dev.tallymark.cli.remote;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads files ahead on a thread of its own, so that a slow pipe's rows do not wait for a full
- * batch.
+ * batch. Senders are woken for a batch, and not for each row.
  */
 final class Intake implements AutoCloseable {
-  private static final int ROWS_AHEAD = 20_000;
   // Even at three bytes a character this is well below what a depot takes at once.
   private static final int BATCH_CHARS = 2 << 20;
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final FactRow END = new FactRow("", 0, "", "");
 
-  private final BlockingQueue<FactRow> rows = new ArrayBlockingQueue<>(ROWS_AHEAD);
   private final Thread reader;
-
-  /** Until the last row has been read, so that a reader that dies cannot pass for the end. */
-  private volatile @Nullable RuntimeException failure =
-      new IllegalStateException("the reader died");
-
+  private List<FactRow> batch = new ArrayList<>();
+  private long batchChars;
+  private long batchDueAt;
   private boolean ended;
+  private @Nullable RuntimeException failure;
 
   Intake(List<String> files, StreamFiles stream) {
     reader = Thread.ofPlatform().daemon().unstarted(() -> readAll(files, stream));
@@ -34,43 +28,59 @@ final class Intake implements AutoCloseable {
 
   /** Empty at the end. A bad line is thrown in place of the batch that it is in. */
   synchronized List<FactRow> next() throws InterruptedException {
-    var batch = new ArrayList<FactRow>();
-    long due = 0;
-    for (long chars = 0; !ended && chars < BATCH_CHARS; ) {
-      FactRow row =
-          batch.isEmpty() ? rows.take() : rows.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (row == null) {
+    while (!ended && batchChars < BATCH_CHARS) {
+      long left = batchDueAt - System.nanoTime();
+      if (batch.isEmpty()) {
+        wait();
+      } else if (left > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, left);
+      } else {
         break;
       }
-      ended = row.equals(END);
-      if (!ended) {
-        due = batch.isEmpty() ? System.nanoTime() + LINGER_NANOS : due;
-        batch.add(row);
-        chars += row.fact().length() + 1;
-      }
     }
-    RuntimeException found = failure;
-    if (ended && found != null) {
-      throw found;
+    if (failure != null) {
+      throw failure;
     }
-    return batch;
+    List<FactRow> taken = batch;
+    batch = new ArrayList<>();
+    batchChars = 0;
+    notifyAll();
+    return taken;
+  }
+
+  private synchronized void add(FactRow row) throws InterruptedException {
+    while (batchChars >= BATCH_CHARS) {
+      wait();
+    }
+    batchDueAt = batch.isEmpty() ? System.nanoTime() + LINGER_NANOS : batchDueAt;
+    batch.add(row);
+    batchChars += row.fact().length() + 1;
+    if (batch.size() == 1 || batchChars >= BATCH_CHARS) {
+      notifyAll();
+    }
   }
 
   private void readAll(List<String> files, StreamFiles stream) {
+    // A reader that dies of an Error must not pass for the end.
+    RuntimeException outcome = new IllegalStateException("the reader died");
     try {
-      try {
-        for (String file : files) {
-          stream.read(file, row -> rows.put(stream.fact(file, row)));
-        }
-        failure = null;
-      } catch (RuntimeException e) {
-        failure = e;
-      } finally {
-        rows.put(END);
+      for (String file : files) {
+        stream.read(file, row -> add(stream.fact(file, row)));
       }
+      outcome = null;
+    } catch (RuntimeException e) {
+      outcome = e;
     } catch (InterruptedException _) {
       // Nobody wants the rest.
+    } finally {
+      end(outcome);
     }
+  }
+
+  private synchronized void end(@Nullable RuntimeException outcome) {
+    ended = true;
+    failure = outcome;
+    notifyAll();
   }
 
   @Override
