@@ -12,6 +12,7 @@ import {
   scan,
   shoot,
   signal,
+  writeDraft,
 } from "./rig";
 
 const MARKUP = `<img src=x onerror="window.ran=1;alert(1)"><script>window.ran=1</script>`;
@@ -228,7 +229,7 @@ describe.skipIf(hasTls)("an analyst, with a real fleet", () => {
     expect(await rows(page, "Answers of the question").first().innerText()).toContain("d000");
     await click("button", "Run on real facts");
     await page.getByRole("alert").locator("code", { hasText: "through" }).waitFor();
-    await page.getByLabel("through").fill("2026-03-04 12:00");
+    await page.getByLabel("through", { exact: true }).fill("2026-03-04 12:00");
     const [sent] = await Promise.all([
       page.waitForResponse("**/ask?*"),
       click("button", "Run on real facts"),
@@ -257,7 +258,7 @@ describe.skipIf(hasTls)("an analyst, with a real fleet", () => {
   test("opens a copy, and gets the earlier draft back after a visit to another page", async () => {
     const editor = page.getByLabel("Program", { exact: true });
     await click("link", "Write");
-    await editor.fill("// my draft");
+    await writeDraft(page, "// my draft");
     for (const getBack of [
       () => editor.press("ControlOrMeta+z"),
       () => click("button", "Bring it back"),

@@ -27,6 +27,12 @@ export const scan = (depot: string, parcel: string, at: string, query = "") =>
 export const close = (depot: string, through: string) =>
   call("POST", `${node(`${depot}-a`).url}/v1/close`, JSON.stringify({ through }));
 
+export async function writeDraft(page: Page, text: string) {
+  await page.getByLabel("Program", { exact: true }).press("ControlOrMeta+a");
+  await page.keyboard.press("Delete");
+  await page.keyboard.insertText(text);
+}
+
 export async function exported(page: Page) {
   const [download] = await Promise.all([
     page.waitForEvent("download"),

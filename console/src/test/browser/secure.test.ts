@@ -1,7 +1,18 @@
 import { readFileSync } from "node:fs";
 import type { Page } from "playwright-core";
 import { afterEach, beforeAll, describe, expect, test } from "vitest";
-import { call, close, exported, hasTls, node, openPage, rows, scan, signal } from "./rig";
+import {
+  call,
+  close,
+  exported,
+  hasTls,
+  node,
+  openPage,
+  rows,
+  scan,
+  signal,
+  writeDraft,
+} from "./rig";
 
 describe.runIf(hasTls)("with TLS, spares and a retention", () => {
   const troubles: string[] = [];
@@ -35,9 +46,7 @@ describe.runIf(hasTls)("with TLS, spares and a retention", () => {
       .toMatch(/"expired_through":\d{13}/);
 
     await click("link", "Write");
-    await page
-      .getByLabel("Program")
-      .fill(readFileSync("../examples/northgate/programs/missing.dl", "utf8"));
+    await writeDraft(page, readFileSync("../examples/northgate/programs/missing.dl", "utf8"));
     await click("button", "Deploy…");
     await click("button", "Deploy");
     await page.getByLabel("Use only the facts since").fill("2026-03-01");

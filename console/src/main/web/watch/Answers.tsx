@@ -108,8 +108,8 @@ function Output({ program, relation }: { program: Program; relation: Relation })
       {live.link === "refused" && <Notice tone="bad">{live.trouble}</Notice>}
       {dropped > 0 && (
         <Notice tone="info">
-          This page keeps the newest {count(answers.length)} answers, so the filter and the export
-          leave out {count(dropped)} older ones. The HTTP interface has them all.
+          This page keeps the newest {count(answers.length)} answers, and leaves out{" "}
+          {count(dropped)} older ones. The export has them too.
         </Notice>
       )}
       {live.expired !== undefined && (

@@ -23,6 +23,10 @@ public final class BadInput extends IOException {
     return reason;
   }
 
+  BadInput withAdvice(String sentence) {
+    return new BadInput(line, reason + ". " + sentence);
+  }
+
   /** Such as {@code scans.csv:3: this line lacks the column `at`}. */
   public String describe(Object file) {
     return file + ":" + line + ": this line " + reason;

@@ -115,7 +115,14 @@ final class CsvTable implements RowReader {
     int optional = row.length - required;
     for (int column = 0, cell = 0; column < read.length; column++) {
       if (!fields.get(column).hasDefault() || optional-- > 0) {
-        read[column] = values.ofCell(row[cell++], fields.get(column), line);
+        try {
+          read[column] = values.ofCell(row[cell++], fields.get(column), line);
+        } catch (BadInput e) {
+          throw rows > 0
+              ? e
+              : e.withAdvice(
+                  "If it is a title, delete it. A header must name " + fields.names(_ -> true));
+        }
       }
     }
     return new Row(line, read);

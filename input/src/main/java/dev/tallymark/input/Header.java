@@ -40,6 +40,9 @@ final class Header {
     for (String name : names) {
       TextInput.requirePlainText(name, line);
     }
+    if (names[0].matches("(?s)(```|//|/\\*).*")) {
+      throw new BadInput(line, "is a comment or a Markdown code fence. Delete it");
+    }
     String lacking = lacking(names, fields);
     if (!lacking.isEmpty()) {
       throw new BadInput(
@@ -58,6 +61,16 @@ final class Header {
   }
 
   Row read(String[] cells, long line) throws BadInput {
+    try {
+      return parse(cells, line);
+    } catch (BadInput e) {
+      throw cells[0].matches("(?i)(grand )?totals?:?")
+          ? e.withAdvice("If it is a row of totals, delete it")
+          : e;
+    }
+  }
+
+  private Row parse(String[] cells, long line) throws BadInput {
     if (Arrays.equals(cells, names)) {
       throw new BadInput(line, "repeats the header");
     }

@@ -57,6 +57,8 @@ class FactsTest {
   void aRefusalHasItsLineAndCauseAndNoValue() {
     refuses("secret report\n\ndepot,at\nd0,1", 1, "no title above it");
     refuses("\nsecret,1", 2, "does not name depot, at");
+    refuses("// secret\n" + FACT, 1, "a comment");
+    refuses("depot,at\nd0,1\nTotal,", 3, "row of totals");
     refuses("depot,at,weight\n", 1, "unknown column `weight`");
     refuses("depot,at,At\n", 1, "names `at` twice");
     refuses(",depot,at\nsecret,d0,1", 2, "no name");

@@ -55,6 +55,7 @@ class TablesTest {
     refuses("Route id\tDepot\nR0\td0\n", "line 1 looks like a header.*", ROUTE, DEPOT);
     refuses("route\tdepot\tnote\n", "line 1 has an unknown column `note`.*", ROUTE, DEPOT);
     refuses("R0\t1\nR1\t2\nTotal\t3\n", "line 3 looks like a row of totals.*", ROUTE, STOPS);
+    refuses("Routes\t\nR0\t1\n", "line 1 .*If it is a title.*", ROUTE, STOPS);
     refuses("R0,1\n", "line 1 does not show what its delimiter is.*", ROUTE, STOPS);
     refuses("R0,1;d0\n", "line 1 does not show what its delimiter is.*", ROUTE, DEPOT);
     refuses("```\nR0\n```\n", "line 1 is a Markdown code fence.*", ROUTE);
