@@ -310,10 +310,9 @@ public final class ClockBounds {
       Needs needs, Literal.Point point, List<Literal> body, long time) {
     var known = new ArrayList<Literal>();
     for (Wait wait : time == Time.FOR_EVER ? List.<Wait>of() : needs.need(point)) {
-      if (wait.through().size() == 1
-          && !ExactStamps.mayHaveNoTime(wait)
+      if (!ExactStamps.mayHaveNoTime(wait)
           && AwaitedDepots.exist(wait, point.outer(), body, needs)) {
-        known.add(ImpliedBounds.atMost(wait.through().getFirst(), time));
+        EndedWait.implies(wait, time).ifPresent(known::add);
       }
     }
     if (point instanceof Literal.Aggregate fold && Linear.isInteger(fold.result().type())) {
@@ -364,8 +363,7 @@ public final class ClockBounds {
     var rules = new ArrayList<>(of.program().rules());
     while (!copier.pending.isEmpty()) {
       for (Rule rule : of.needs().dependencies().rules(copier.pending.remove())) {
-        rules.add(
-            new Rule(copier.copyOf(rule.head()), copier.copyOf(rule, rule.body()), rule.span()));
+        rules.add(copier.copyOf(rule));
       }
     }
     return new Program(of.program().schema(), copier.relations, rules, List.of());
@@ -400,6 +398,20 @@ public final class ClockBounds {
       return new Literal.Atom(copyOf(atom.relation()), atom.arguments(), atom.span());
     }
 
+    /** What its head computes moves into the body, where {@link PeriodEnds} sees it. */
+    Rule copyOf(Rule rule) {
+      var body = new ArrayList<>(rule.body());
+      var row = new ArrayList<>(rule.head().arguments());
+      for (int i = 0; i < row.size(); i++) {
+        if (row.get(i) instanceof Term.Call call) {
+          row.set(i, new Term.Variable("computed column " + i, call.type()));
+          body.add(Literals.equal(row.get(i), call));
+        }
+      }
+      var head = new Literal.Atom(copyOf(rule.head().relation()), List.copyOf(row), rule.span());
+      return new Rule(head, copyOf(rule, body), rule.span());
+    }
+
     List<Literal> copyOf(Rule rule, List<Literal> body) {
       var copy = new ArrayList<Literal>();
       for (Literal literal : body) {
@@ -415,6 +427,7 @@ public final class ClockBounds {
           copy.addAll(change.apply(body, literal));
         }
       }
+      List.copyOf(copy).forEach(literal -> copy.addAll(PeriodEnds.impliedBy(literal)));
       return List.copyOf(copy);
     }
 

@@ -10,6 +10,8 @@ import dev.tallymark.seal.Time;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a change divides an output, and for how long the old version goes on. */
 class DivisionTest {
@@ -74,6 +76,29 @@ class DivisionTest {
 
     assertThat(division.clocks()).containsEntry("o", 88 * HOUR - 1);
     assertThat(division.previousUntil()).isEqualTo(112 * HOUR - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "o(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= end_of(t, DAY) + 1h }.",
+        "o(p, x) :- scan{parcel: p, at: t}, x = end_of(t, DAY), !{ scan{parcel: p, at: u}, t < u, u <= x }.",
+        "on(p, x) :- scan{parcel: p, at: t}, x = end_of(t, DAY). o(p, x) :- on(p, x), !{ scan{at: u}, u = x }.",
+        "on(p, w) :- scan{parcel: p, at: t}, w = start_of(t, DAY). o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "on(p, start_of(t, DAY)) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "on(p, end_of(t, DAY)) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "on(p, t / 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "on(p, t / 1d * 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "on(p, bucket(t, 1d) + 1d) :- scan{parcel: p, at: t}. o(to_string(n), w) :- on(_, w), n = count : { on(_, w) }.",
+        "o(to_string(n), w) :- scan{at: t}, w = start_of(t, DAY), n = count : { scan{at: u}, start_of(u, DAY) = w }."
+      })
+  void aWindowOfADayIsDividedAtItsEnd(String text) {
+    ClockBounds rules =
+        bounds(".decl on(parcel: symbol, day: time) " + text.replace("DAY", "\"day\", \"UTC\""));
+    Division division = between(rules, rules);
+
+    assertThat(division.clocks()).containsEntry("o", 96 * HOUR - 1);
+    assertThat(division.previousUntil()).isEqualTo(AT);
   }
 
   @Test
