@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -17,7 +18,9 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +43,17 @@ class PlansOfDividedVersionsTest {
         o(p, t) :- o(q, t), o(q, u), u < t, q != "b", held(p, _) @ t.
         """;
 
-    assertThat(refusals(rules.formatted(5, 6), rules.formatted(4, 8), Time.FOR_EVER)).isEmpty();
+    assertThat(refusals(rules.formatted(5, 6), rules.formatted(4, 8), 30)).isEmpty();
+    String once = rules.formatted(4, 8);
+    String twice = once + once.replaceAll("\\b(o|held|loose)\\b", "$1_again");
+    var stretch = new Stretch(20, 40, false, 45);
+    var scope =
+        new RunScope(
+            60,
+            RunScope.WHOLE.tables(),
+            List.of(),
+            new TreeMap<>(Map.of("o", stretch, "o_again", stretch)));
+    assertThat(refusals(twice, new StartPoint(25, OptionalLong.empty(), scope))).isEmpty();
   }
 
   /** The program of the simulator's seed 10028180, which has a constant in every column. */

@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.engine.Values;
@@ -67,7 +68,7 @@ class QuestionsAcrossTablesTest {
     scanEveryHour(90, 160);
     expireThrough(100);
 
-    Ask ask = start(MISSING.replace("t + w", "t + 20h"));
+    Ask ask = assertDoesNotThrow(() -> start(MISSING.replace("t + w", "t + 20h")));
 
     assertThat(ask.covered().start()).isEqualTo(120 * HOUR);
     assertThat(parcelsOf(ask)).containsExactlyElementsOf(hours(101, 140));

@@ -42,6 +42,8 @@ class ResumedVersionsTest {
   void aNodeThatMissedTheLastRowsOfAnEndedVersionTellsNoLaterProgress() {
     Deployment program = shortenTheWindow();
     assertThat(ann.progressAt("t2", program)).isEqualTo(33 * HOUR);
+    fleet.tally("t2").call(node -> node.savedProgress(program, _ -> {}));
+    fleet.settle();
     fleet.tally("t2").crash();
     close(100);
     fleet.world.run(60_000);
@@ -50,7 +52,7 @@ class ResumedVersionsTest {
     Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
     fleet.tally("t2").start();
     fleet.world.run(10_000);
-    assertThat(ann.progressAt("t2", program)).isLessThanOrEqualTo(33 * HOUR);
+    assertThat(ann.progressAt("t2", program)).isEqualTo(33 * HOUR);
 
     allowCopies.run();
     fleet.world.run(30_000);

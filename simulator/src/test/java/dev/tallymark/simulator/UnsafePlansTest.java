@@ -63,9 +63,12 @@ class UnsafePlansTest {
   /** No comparison is made, so not even a plan with other waits can be taken for an old one. */
   @Test
   void aPlanThatThisBuildMadeIsNeverSuspected() {
-    Deployment program = deploy(LONE.formatted("", FOR_EVER), compile(LONE.formatted("", "1h")));
+    CompiledProgram stored = compile(LONE.formatted("", "1h"));
+    Deployment program = deploy(LONE.formatted("", FOR_EVER), stored);
     expireFacts();
+
     restartTallies();
+    assertThat(ann.now("p").options().plan()).contains(stored.plan());
     fleet.scan("B", "d000", 10 * HOUR, "arrive");
     fleet.close(30 * HOUR, "d000", "d001");
     fleet.settle();

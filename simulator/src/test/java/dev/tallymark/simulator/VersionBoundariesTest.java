@@ -134,15 +134,20 @@ class VersionBoundariesTest {
 
   @Test
   void anOldVersionThatGoesOnTakesNoNewCandidate() {
-    String lost = "o(p, t) :- scan{parcel: p, at: t, status: \"lost\"}.";
-    Deployment program = deploy(missing(24, true) + lost);
-    replace(missing(24, true), 30 * HOUR);
-    fleet.scan("open", "d000", 29 * HOUR, "arrive");
-    fleet.scan("lost before", "d000", 30 * HOUR, "lost");
-    fleet.scan("lost after", "d000", 30 * HOUR + 1, "lost");
+    String stay =
+        """
+        .decl o(parcel: symbol, from: time, to: time) .output o
+        o(p, t, u) :- scan{parcel: p, at: t, status: "arrive"}, scan{parcel: p, at: u, status: "%s"},
+                      t < u, u <= t + 9h.
+        """;
+    Deployment program = deploy(stay.formatted("depart"));
+    replace(stay.formatted("lost"), 30 * HOUR);
+    fleet.scan("before", "d000", 30 * HOUR, "arrive");
+    fleet.scan("after", "d000", 30 * HOUR + 1, "arrive");
+    fleet.scans(List.of("before", "after"), "d001", 32 * HOUR, "depart");
     fleet.close(100 * HOUR, "d000", "d001");
 
-    assertThat(rowsAt("t0", program)).containsExactlyInAnyOrder("open v1", "lost before v1");
+    assertThat(rowsAt("t0", program)).containsExactly("before v1");
   }
 
   /** The new rules wait for every depot, so the old ones have the row first. */
