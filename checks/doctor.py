@@ -144,6 +144,8 @@ FORGERIES = {
         ("right", lambda r: r["programs"][REPLACED].update(rules=[(t + HOUR, rules) for t, rules in r["programs"][REPLACED]["rules"]])),
         ("complete", lambda r: r["programs"][REPLACED].update(rules=r["programs"][REPLACED]["rules"][:1])),
         ("right", lambda r: r.update(tables={})),
+        ("divided", lambda r: [v.update(divided_at={REPLACED: v["from"] + 1}) for v in r["programs"][REPLACED]["versions"] if v["divided_at"]]),
+        ("divided", lambda r: [v.update(divided_at={REPLACED: v["divided_at"][REPLACED] - 6 * HOUR}) for v in r["programs"][REPLACED]["versions"] if v["divided_at"]]),
     ],
     "questions": [
         ("ask-done", lambda r: whole_question(r)["lines"].pop(0)),

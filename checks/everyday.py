@@ -83,7 +83,7 @@ def derivations(model, program, _closure):
     n = int(parameter) if parameter.isdigit() else None
     if shape == "daily":
         for ((w, end), r), found in grouped(((period(x[2], "day", parameter), x[3]), x) for x in scans).items():
-            yield (f"{local(w, parameter):%F %H:%M}", r, len(found)), w, [("scan", end, ALL)]
+            yield (f"{local(w, parameter):%F %H:%M}", r, len(found)), w, [("scan", end, ALL)], [x[2] for x in found]
     elif shape == "weekly":
         for ((w, end), d), found in grouped(((period(x[2], "week", parameter), x[1]), x[0]) for x in scans).items():
             yield (local(w, parameter).isocalendar()[1], d, len(set(found))), w, [("scan", end, [d])]
@@ -104,10 +104,11 @@ def derivations(model, program, _closure):
         seen = {p: sorted(times) for p, times in grouped((x[0], x[2]) for x in scans).items()}
         for p, _, _, t in dispatches:
             for m in seen.get(p, [])[bisect.bisect_right(seen.get(p, []), t + n * HOUR):][:1]:
-                yield (p, t, m), m, [("scan", m - 1, ALL)]
+                yield (p, t, m), m, [("scan", m - 1, ALL)], [t]
     elif shape == "ranked":
-        for (r, w), values in grouped(((x[3], x[2] - x[2] % (3 * HOUR)), x[2] % 1000003) for x in scans).items():
-            yield (r, w, sorted(values)[-(-n * len(values) // 100) - 1]), w, [("scan", w + 3 * HOUR - 1, ALL)]
+        for (r, w), times in grouped(((x[3], x[2] - x[2] % (3 * HOUR)), x[2]) for x in scans).items():
+            values = [t % 1000003 for t in times]
+            yield (r, w, sorted(values)[-(-n * len(values) // 100) - 1]), w, [("scan", w + 3 * HOUR - 1, ALL)], times
     elif shape == "punctual":
         windows = grouped(((x[1], x[2] - x[2] % HOUR - k * HOUR), x[2] <= x[5]) for x in scans for k in range(n))
         for (d, w), on_time in windows.items():

@@ -125,7 +125,7 @@ def derivations(model, name, closure):
             yield (w, len({x[0] for x in facts})), w, [("scan", w + span - 1, depots(a))]
     elif shape == "routed":
         for (r, w), facts in grouped(scans(a), lambda x: (x[3], x[2] - x[2] % span)).items():
-            yield (r, w, len({x[0] for x in facts})), w, [("scan", w + span - 1, depots(a))]
+            yield (r, w, len({x[0] for x in facts})), w, [("scan", w + span - 1, depots(a))], [x[2] for x in facts]
     elif shape == "detailed":
         seen = grouped(scans("any"), lambda x: (x[0], x[3]))
         for p, _, t, r, status, due, _ in scans(a):
@@ -134,8 +134,8 @@ def derivations(model, name, closure):
     elif shape == "piled":
         place = lambda x: (x[1], x[2] - x[2] % span)
         counted = grouped(scans(a), place)
-        for d, w in grouped(scans("any"), place):
-            yield (d, w, len(counted[d, w])), w, [("scan", w + span - 1, [d])]
+        for (d, w), facts in grouped(scans("any"), place).items():
+            yield (d, w, len(counted[d, w])), w, [("scan", w + span - 1, [d])], [x[2] for x in facts]
     elif shape == "paged":
         last = {}
         for t, d in sorted({(x[2], x[1]) for x in scans(a)}):

@@ -73,10 +73,11 @@ def grouped(facts, key):
 
 
 def legs_of(dispatches, span):
+    """Each with the clocks of its hops."""
     for p, hops in grouped(dispatches, lambda x: x[0]).items():
         found = set()
         for _, c, e, u in sorted(hops, key=lambda hop: hop[3]):
-            found |= {(c, e, u, u)} | {(d, e, f, u) for d, end, f, t in found if end == c and t < u <= f + span}
+            found |= {(c, e, u, u, (u,))} | {(d, e, f, u, (*clocks, u)) for d, end, f, t, clocks in found if end == c and t < u <= f + span}
         yield from ((p, *leg) for leg in found)
 
 
@@ -102,11 +103,11 @@ def derivations(model, name, closure):
     elif shape == "handled":
         for row, facts in grouped(scans, lambda x: (x[0], x[2] - x[2] % span)).items():
             if len(times := sorted({x[2] for x in facts})) >= int(a):
-                yield from ((row, t, []) for t in times[int(a) - 1:])  # Each later scan derives the row again.
+                yield from ((row, t, [], times[:times.index(t) + 1]) for t in times[int(a) - 1:])  # Each later scan derives the row again.
     elif shape == "legs":
-        yield from ((leg, leg[4], []) for leg in legs_of(model.f["dispatch"], span))
+        yield from ((leg[:5], leg[4], [], leg[5]) for leg in legs_of(model.f["dispatch"], span))
     elif shape == "hauled":
-        yield from (((d, e, u - u % (6 * model.h)), u, []) for _, d, e, f, u in legs_of(model.f["dispatch"], span) if f < u)
+        yield from (((d, e, u - u % (6 * model.h)), u, [], clocks) for _, d, e, f, u, clocks in legs_of(model.f["dispatch"], span) if f < u)
     elif shape == "skipped":
         for p, facts in grouped(scans, lambda x: x[0]).items():
             for t in {x[2] for x in facts if x[4] == a}:
@@ -132,7 +133,7 @@ def derivations(model, name, closure):
         yield from (((i,), t, []) for (i, c), t in paths.items() if c in containers(h))
     elif shape == "rescanned":
         for (p, d), facts in grouped(scans, lambda x: x[:2]).items():
-            yield from (((p, d, x[2], y[2]), y[2], []) for x in facts for y in facts if x[2] < y[2] <= x[2] + span)
+            yield from (((p, d, x[2], y[2]), y[2], [], [x[2], y[2]]) for x in facts for y in facts if x[2] < y[2] <= x[2] + span)
     elif shape == "crowded":
         for (d, w), facts in grouped(scans, lambda x: (x[1], x[2] - x[2] % span)).items():
-            yield (d, w, len({x[0] for x in facts})), w, [("scan", w + span - 1, [d])]
+            yield (d, w, len({x[0] for x in facts})), w, [("scan", w + span - 1, [d])], [x[2] for x in facts]

@@ -1,7 +1,8 @@
 """The programs, and what each must answer, worked out by hand from the language's definition.
 
 A model yields (row, last, needs) for each derivation: `last` is the latest clock among the facts
-that it follows from, and each need is (stream, through, depots).
+that it follows from, and each need is (stream, through, depots). Where `last` is not its only positive
+fact, a model that is ever replaced adds the clocks of them all, or for a tick the range of its period.
 """
 import re
 from collections import defaultdict
@@ -102,11 +103,14 @@ class Model:
         self.named = depots
 
     def answers(self, program):
+        return group((row, (last, needs)) for row, last, needs, _ in self.derivations(program))
+
+    def derivations(self, program):
         if stretched(program):
             base, hour = stretched(program, self.h)
-            return Model(self.f, self.named, hour, self.since, self.horizon, self.first_tick, self.static).answers(base)
+            return Model(self.f, self.named, hour, self.since, self.horizon, self.first_tick, self.static).derivations(base)
         ways = family_of(program).derivations(self, program, closure) if "." in program else getattr(self, program)()
-        return group((row, (last, needs)) for row, last, needs in ways)
+        return [(row, last, needs, clocks[0] if clocks else [last]) for row, last, needs, *clocks in ways]
 
     def ticks(self, period):
         return range(-(-self.first_tick // period) * period, self.horizon + 1, period)
@@ -137,12 +141,13 @@ class Model:
 
     def worst_depot(self):
         hours = group((t - t % self.h, (d, p)) for p, d, t in self.lost())
+        times = group(((t - t % self.h, d), t) for _, d, t in self.lost())
         for w, pairs in hours.items():
             losses = group(pairs, set)
             most = max(map(len, losses.values()))
             for d, parcels in losses.items():
                 if len(parcels) == most:
-                    yield (w, d, most), w, [("scan", w + 25 * self.h - 1, ALL)]
+                    yield (w, d, most), w, [("scan", w + 25 * self.h - 1, ALL)], times[w, d]
 
     def cut_off(self):
         day = 24 * self.h
@@ -151,14 +156,14 @@ class Model:
             paths = closure(dict.fromkeys(edges[w], 0))
             for d, _ in self.static["region"]:
                 if d != "d000" and ("d000", d) not in paths:
-                    yield (w, d), w, [("dispatch", w + day - 1, ALL)]
+                    yield (w, d), w, [("dispatch", w + day - 1, ALL)], range(w, w + day)
 
     def late_per_route(self):
         stops = group(self.static["route_stop"])
-        late = group((((r, t - t % self.h), p) for p, d, t, r, _, due, _ in self.f["scan"]
+        late = group((((r, t - t % self.h), (p, t)) for p, d, t, r, _, due, _ in self.f["scan"]
                       if t > due and d in stops[r]), set)
-        for (r, w), parcels in late.items():
-            yield (r, w, len(parcels)), w, [("scan", w + self.h - 1, stops[r])]
+        for (r, w), scans in late.items():
+            yield (r, w, len(group(scans))), w, [("scan", w + self.h - 1, stops[r])], [t for _, t in scans]
 
     def route_in_trouble(self):
         late = group(((r, t - t % self.h), (p, t)) for p, _, t, r, _, due, _ in self.f["scan"] if t > due)
@@ -179,7 +184,7 @@ class Model:
         for region, depots in group((r, d) for d, r in self.static["region"]).items():
             for w in self.ticks(self.h):
                 if not any((d, w) in busy for d in depots):
-                    yield (region, w), w, [("scan", w + self.h - 1, depots)]
+                    yield (region, w), w, [("scan", w + self.h - 1, depots)], range(w, w + self.h)
 
     def not_received(self):
         seen = group((x[:2], x[2]) for x in self.f["scan"])
@@ -203,13 +208,13 @@ class Model:
     def volume(self):
         span = 2 * self.h
         for (d, w), scans in group(((x[1], x[2] - x[2] % span), x) for x in self.f["scan"]).items():
-            yield (d, w, len(scans)), w, [("scan", w + span - 1, [d])]
+            yield (d, w, len(scans)), w, [("scan", w + span - 1, [d])], [x[2] for x in scans]
 
     def totals(self):
         span = 3 * self.h
         times = group((x[3] - x[3] % span, x[3]) for x in self.f["dispatch"])
         for w in self.ticks(span):
-            yield (w, len(times[w]), sum(t % 1000 for t in times[w])), w, [("dispatch", w + span - 1, ALL)]
+            yield (w, len(times[w]), sum(t % 1000 for t in times[w])), w, [("dispatch", w + span - 1, ALL)], range(w, w + span)
 
     def signed(self):
         return [(x[:3], x[2], []) for x in self.f["scan"] if x[6] == "chief"]
@@ -219,7 +224,7 @@ class Model:
 
     def unseen(self):
         h, seen = self.h, group((x[0], x[2]) for x in self.f["customs"])
-        skipped = group((((n, t - t % (4 * h)), p) for p, _, n, t in self.f["dispatch"]
+        skipped = group((((n, t - t % (4 * h)), (p, t)) for p, _, n, t in self.f["dispatch"]
                          if not any(t - 2 * h <= u <= t + 2 * h for u in seen[p])), set)
-        for (n, w), parcels in skipped.items():
-            yield (n, w, len(parcels)), w, [("dispatch", w + 4 * h - 1, ALL), ("customs", w + 6 * h - 1, ALL)]
+        for (n, w), sent in skipped.items():
+            yield (n, w, len(group(sent))), w, [("dispatch", w + 4 * h - 1, ALL), ("customs", w + 6 * h - 1, ALL)], [t for _, t in sent]

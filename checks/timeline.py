@@ -1,7 +1,8 @@
 """Judges versions, questions and explanations. A timeline is a list of (T, value): the value is in force after T."""
 from collections import defaultdict
+from itertools import pairwise
 
-from model import FOREVER, RELATION, Model, statics
+from model import FOREVER, HOUR, RELATION, Model, source, statics
 
 
 def reads_a_table(program):
@@ -22,53 +23,72 @@ def final_at(way):
     return max([last] + [need[1] for need in needs])
 
 
-def spliced(judge, rules, tables):
-    """The derivations that fall into the time of their own rules and tables, and the (time, row) of each answer that must come."""
-    r, ways, owed, earlier = judge.r, defaultdict(list), set(), []
-    cuts = sorted({start for timeline in (rules, *tables.values()) for start, _ in timeline})
-    for start, end in zip(cuts, cuts[1:] + [FOREVER]):
-        program = in_force(rules, end)
-        static = {name: in_force(tables.get(name, ()), end, rows) for name, rows in statics(r["named"]).items()}
+def has_a_fact_in(clocks, low, high):
+    if isinstance(clocks, range):
+        return max(low + 1, clocks[0]) <= min(high, clocks[-1])
+    return any(low < clock <= high for clock in clocks)
+
+
+def clock_for_a_table(program, time, hour):
+    """Where a table divides a program's facts. The fleet does not show that for a question, nor for a table that owes nothing after a start."""
+    shape, *parameters = program.split(".")
+    hours = int(parameters[0]) if parameters else 24
+    if period := {"late_per_route": hours * hour // 24, "no_deliveries": hours * hour // 24, "cut_off": hours * hour, "routed": hours * hour}.get(shape):
+        return time - (time + 1) % period
+    return time - hours * hour if shape == "lost" else time
+
+
+def periods(judge, rules, tables):
+    """(time, program, derivations) for each change of the rules, or of a table that they read."""
+    r, changes = judge.r, {start for start, _ in rules}
+    changes |= {start for name, timeline in tables.items() for start, _ in timeline if f"{name}(" in source(in_force(rules, start + 1), HOUR)}
+    for start in sorted(changes):
+        program = in_force(rules, start + 1)
+        static = {name: in_force(tables.get(name, ()), start + 1, rows) for name, rows in statics(r["named"]).items()}
         key = program, repr(static) if reads_a_table(program) else None
         if key not in judge.models:
-            judge.models[key] = Model(judge.facts, r["named"], r["hour"], None, r["horizon"], r["epoch"], static).answers(program)
-        for row, found in judge.models[key].items():
-            if inside := [way for way in found if start < final_at(way) <= end]:
-                ways[row] += inside
-                if min(map(final_at, found)) > start:
-                    owed.add((min(map(final_at, found)), row))
-            # A row that earlier rules were still waiting on, and that these make final before their time, needs what both need.
-            for before in earlier:
-                both = [(max(last, own[0]), (*needs, *own[1])) for last, needs in before.get(row, ()) for own in found if needs and final_at(own) <= start]
-                for way in both:
-                    if start < final_at(way) <= end:
-                        ways[row].append(way)
-                        if before is earlier[-1] and way[0] <= start:
-                            owed.add((final_at(way), row))
-        if all(judge.models[key] is not before for before in earlier[-1:]):
-            earlier = [before for before in earlier if before is not judge.models[key]] + [judge.models[key]]
-    return dict(ways), owed
+            judge.models[key] = Model(judge.facts, r["named"], r["hour"], None, r["horizon"], r["epoch"], static).derivations(program)
+        yield start, program, judge.models[key]
+
+
+def spliced(judge, rules, tables, listed=()):
+    """Each version gives the derivations that have a positive fact in its stretch, and were not final when it began.
+
+    The result has those by row, the (time, row) of each answer that must come, and for each row the times at which its versions began.
+    """
+    shown = {version["from"]: clock for version in listed for clock in version["divided_at"].values()}
+    chain, clocks = list(periods(judge, rules, tables)), [-FOREVER]
+    for (_, _, old), (start, program, new) in pairwise(chain):
+        clock = shown.get(start, max(clocks[-1], clock_for_a_table(program, start, judge.r["hour"])) if reads_a_table(program) else start)
+        refuting = [row for row, *way, facts in old + new if final_at(way) <= start and has_a_fact_in(facts, clock, start)]
+        judge.hold("divided", clocks[-1] <= clock <= start and not refuting, f"{program} from {start} is divided at {clock}, after {clocks[-1]}: {refuting[:1]}")
+        clocks.append(clock)
+    ways, givers = defaultdict(list), defaultdict(set)
+    for (start, _, derivations), (low, high) in zip(chain, pairwise(clocks + [FOREVER])):
+        for row, last, needs, facts in derivations:
+            if has_a_fact_in(facts, low, high) and final_at((last, needs)) > start:
+                ways[row].append((last, needs))
+                givers[row].add(start)
+    return dict(ways), {(final_at(way), row) for row, found in ways.items() for way in found}, givers
 
 
 def versions(judge):
-    """Each answer bears the number of a version in whose time it became final."""
+    """Each answer bears the number of a version that has one of its facts."""
     for s in judge.r["subscriptions"]:
         entry = judge.r["programs"][s["name"]]
         if not entry.get("versions"):
             continue
-        spans = {v["version"]: (-FOREVER if v["from"] is None else v["from"], FOREVER if v["through"] is None else v["through"])
-                 for v in entry["versions"]}
-        model = judge.model(s["name"])
+        begins = {v["version"]: -FOREVER if v["from"] is None else v["from"] for v in entry["versions"] if v["through"] is None or v["through"] != v["from"]}
+        model, givers = judge.model(s["name"]), judge.models[s["name"]][2]
         for kind, _, data in s["events"]:
             if kind == "answer" and (row := tuple(data["row"].values())) in model:
-                start, end = spans.get(data.get("version"), (0, 0))
-                judge.hold("version", any(start < final_at(way) <= end for way in model[row]),
-                           lambda: f"{s['name']}: {row} is final at {final_at(model[row][0])}, and has version {data.get('version')} of {spans}")
+                judge.hold("version", begins.get(data.get("version")) in givers[row],
+                           lambda: f"{s['name']}: {row} is of the versions from {givers[row]}, and has version {data.get('version')} of {begins}")
 
 
 def questions(judge):
     for q in judge.r["questions"]:
-        model, owed = spliced(judge, [(-FOREVER, q["program"])], q["tables"])
+        model, owed, _ = spliced(judge, [(-FOREVER, q["program"])], q["tables"])
         where = f"asking {q['program']} from {q['start']} through {q['through']} at {q['node']}"
         answers = [line for line in q["lines"] if "row" in line]
         rows, shape = [tuple(line["row"].values()) for line in answers], q["program"].split(".")[0]

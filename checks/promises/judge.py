@@ -1,11 +1,12 @@
 """Holds a history against the promises, by their ids in docs/promises.md. It reads only the record."""
 import bisect
+import itertools
 import operator
 from collections import Counter, defaultdict
 from math import inf
 
 import model
-from history import LEAVES_A_NODE_WORKING, Timeline, time_or
+from history import LEAVES_A_NODE_WORKING, Change, Timeline, time_or
 
 COMPARISONS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 
@@ -46,6 +47,7 @@ class Judge:
             check()
         for program in self.history.programs.values():
             if program.timeline:
+                self.divisions(program)
                 self.answers(program)
                 self.subscribers(program)
                 self.suspensions(program)
@@ -151,12 +153,9 @@ class Judge:
         if not self.expect(version, "A7 V1", "an answer bears a version that is not listed", *where):
             return []
         found = timeline.derivations(row, version.after, version.through)
-        # A row that is handed over is owed by the earlier version's time, even if this one derives it again later.
-        first = min((time_or(derivation.stamp, -inf) for derivation in found), default=inf)
-        found = found + [handed for handed in timeline.handed_to(row, version.after, version.through) if handed.stamp < first]
-        if not found and version.after == timeline.start:
-            found = timeline.before_start(row, version.shape, version.k)
-        if timeline.start > -inf and not self.expect(found or timeline.derivations(row) or not timeline.was_final_at_the_start(row), "A13",
+        if not found and self.history.has_older_build:
+            found = timeline.before_start(row)
+        if timeline.start > -inf and not self.expect(found or timeline.derivations(row) or not timeline.before_start(row), "A13",
                                                      "a program gave a row that was final before its start", *where, "start", timeline.start):
             return []
         own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
@@ -174,7 +173,7 @@ class Judge:
             self.expect(not static, "B2 V2 V5", "an answer from static relations alone comes from a version that never held", *where)
             self.expect(not overtaken, "B2 V1 V2", "a change was accepted at a time that a delivered answer had passed", *where)
             self.expect(not late or overtaken, "B2 V1", "a version gave an answer beyond the end that it had been given", *where)
-            self.expect(not own or static or late, "B2 V1 V5" + " A13" * (version.after == timeline.start), "an answer comes from a version that began after the answer's time", *where)
+            self.expect(not own or static or late, "B2 V1 V5" + " A13" * (version.after <= timeline.start), "a version gave an answer from facts that are not in its stretch", *where)
         return found
 
     def closes_in(self, needs):
@@ -234,7 +233,7 @@ class Judge:
         self.expect(all(map(is_wanted, have)), "A11", "a page has a row that its conditions rule out", program.name, conditions)
         # The rows that subscribers got have been judged with their labels.
         streamed = {program.row(event["row"]) for connection in self.connections[program.name] for event in connection["events"] if event["kind"] == "answer"}
-        false = [row for row in have - streamed if not program.timeline.derivations(row) and not program.timeline.handed_to(row, -inf, inf)]
+        false = [row for row in have - streamed if not program.timeline.derivations(row)]
         self.expect(not false, "B2 A11", "a page has a false answer", program.name, false[:3])
 
     def is_owed(self, program, row, progress):
@@ -246,15 +245,11 @@ class Judge:
         for row in delivered.keys() - have:
             version = program.versions.get(delivered[row].get("version"))
             if version:
-                stamps = [found.stamp for found in self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, ())]
-                first = min((time_or(stamp, version.after + 1) for stamp in stamps), default=inf)
-                # A row that falls between two versions is final, and expires, by the earlier one's time.
-                handed = program.timeline.handed_to(row, version.after, version.through) if first <= version.after else ()
-                first = min((found.stamp for found in handed), default=first)
-                if expired < first <= progress:
-                    (optional if first <= version.after else gone).append((row, "version", delivered[row]["version"], self.at(delivered[row])))
+                begins = max(version.after, program.timeline.start)
+                ways = program.timeline.derivations(row) or self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, ())
+                if expired < min((time_or(found.stamp, begins + 1) for found in ways), default=inf) <= progress:
+                    gone.append((row, "version", delivered[row]["version"], self.at(delivered[row])))
         self.expect(not gone, "B3 B4 A5", "an answer that was delivered is not at a node in the end" + self.aftermath(program), *where, len(gone), gone[:3])
-        self.expect(not optional, "B2 A5", "an answer that also follows from facts before its version's start was delivered, and is not at a node in the end", *where, optional[:3])
 
     def subscriber(self, program, connections):
         """Follows one subscriber through its connections. Gives its rows, its progress and how far answers had expired."""
@@ -392,7 +387,10 @@ class Judge:
                 in_force = [earlier for earlier in listed[:number] if earlier["cause"] != "new_table" and time_or(earlier["from"], -inf) <= begins] or listed[:1]
                 times = {table.after for relation in model.SHAPES[model.identify(version["source"])[0]].tables for table in self.history.tables[relation]}
                 times |= {earlier["from"] for earlier in in_force}  # a version that has yet to begin is made anew
-                self.expect(begins in times and version["source"] == in_force[-1]["source"], "V5", "a version for a new table has other rules, or no table begins then", *told)
+                # A text that replaces the first by its start is listed under each earlier table too.
+                in_force = in_force[-1:] + [later for later in listed[number:] if later["cause"] != "new_table" and later["made_at"] == version["made_at"]
+                                            and time_or(later["from"], -inf) <= time_or(program.deploy["reply"]["start"], -inf)]
+                self.expect(begins in times and any(version["source"] == other["source"] for other in in_force), "V5", "a version for a new table has other rules, or no table begins then", *told)
             elif number:
                 self.expect(any(self.may_have_acted(call) and call["start"] in (None, begins) and call.get("source", source) == version["source"] for _, call in changes),
                             "F5 V4", "a version is listed that no call asked for", *told)
@@ -400,6 +398,23 @@ class Judge:
             if call["status"] == 200 and call["t"] < listing["sent"]:
                 self.expect(any((version["source"], version["from"]) == (call.get("source", source), call["reply"]["start"]) for version in listed), "P1 P2 V4",
                             "a node's list of versions lacks a confirmed change", *where, kind, self.at(call), call["reply"]["start"])
+
+    def divisions(self, program):
+        """What each version owes is worked out from the clocks in the list, so they must be the right ones."""
+        timeline = program.timeline
+        for old, new in itertools.pairwise(timeline.pieces):
+            where = (program.name, old, new)
+            if new.low == -inf:
+                self.expect(new.after in program.gave_up_at or self.history.has_older_build, "V1 V5", "a change gave open candidates up, and nobody had asked for that", *where)
+            elif self.expect(old.low <= new.low <= new.after, "V1 V5", "a change is divided below the previous clock, or after its own time", *where):
+                refuting = timeline.refuting(old, new)
+                if self.expect(not refuting, "V1 V5", "a derivation with a fact after the dividing clock was final by the change", *where, refuting[:1]):
+                    earliest = timeline.earliest_clock(old, new)
+                    self.expect(new.low == earliest, "V1 V5", "a change is not divided at the earliest clock that is valid", *where, earliest)
+        for call in self.of["replace"]:
+            if call["program"] == program.name and call["status"] == 200:
+                shown = [listed["divided_at"] for listed in program.listed if time_or(listed["from"], -inf) <= time_or(call["reply"]["start"], -inf)]
+                self.expect(call["reply"]["divided_at"] in shown, "V1 V4", "a replacement's reply has a clock that is not listed", self.at(call), program.name)
 
     def lists_of_tables(self):
         for relation, tables in self.history.tables.items():
@@ -500,12 +515,11 @@ class Judge:
                 continue
             start, through, since = time_or(question["start"], -inf), time_or(question["through"], -inf), question["since"] or 0
             where = (self.at(ask), "ask", ask["shape"], ask["k"], ask["query"], f"({start}, {through}] at", ask["node"])
-            timelines = [Timeline(self.history, [(start, ask["shape"], ask["k"])], since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
+            timelines = [Timeline(self.history, [Change(-inf, ask["shape"], ask["k"], None)], start, since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
             answers = {tuple(line["row"][column] for column in model.column_names(ask["shape"])): line for line in ask["lines"] if "row" in line}
             for row, answer in answers.items():
-                found = [timeline.derivations(row, through=max(through, start + 1)) or timeline.handed_to(row, start, through)
-                         or timeline.before_start(row, ask["shape"], ask["k"]) for timeline in timelines]
-                if not self.expect(any(found) or not timelines[0].was_final_at_the_start(row), "A13 Q1", "a question got a row that was final before its start", *where, row):
+                found = [timeline.final_by(row, through) or self.history.has_older_build and timeline.before_start(row) for timeline in timelines]
+                if not self.expect(any(found) or not timelines[0].before_start(row), "A13 Q1", "a question got a row that was final before its start", *where, row):
                     continue
                 if self.expect(any(found), "B2 Q1", "a question got a false answer, or one beyond its time", *where, row):
                     self.label(answer, next(filter(None, found)), since, where + (row,))
