@@ -104,7 +104,7 @@ def derivations(model, program, _closure):
         seen = {p: sorted(times) for p, times in grouped((x[0], x[2]) for x in scans).items()}
         for p, _, _, t in dispatches:
             for m in seen.get(p, [])[bisect.bisect_right(seen.get(p, []), t + n * HOUR):][:1]:
-                yield (p, t, m), m, [("scan", m - 1, ALL)], [t]
+                yield (p, t, m), m, [("scan", m - 1, ALL)]
     elif shape == "ranked":
         for (r, w), times in grouped(((x[3], x[2] - x[2] % (3 * HOUR)), x[2]) for x in scans).items():
             values = [t % 1000003 for t in times]

@@ -97,12 +97,13 @@ def table_itself(given, k):
 
 
 @unusual("parcel: symbol, since: time, next: time",
-         'out(p, t, m) :- scan{parcel: p, at: t, status: "$K"}, m = min u : { scan{parcel: p, at: u}, u > t }.', STATUSES, decided=lambda time, k, tables: time - 1)
+         'out(p, t, m) :- scan{parcel: p, at: t, status: "$K"}, m = min u : { scan{parcel: p, at: u}, u > t }.', STATUSES)
 def next_scan(given, k):
+    """The next scan is a positive fact, at any distance, so a derivation goes by that alone."""
     times = times_by(given.scan, lambda s: s.parcel)
     for s in given.scan:
         for least in times[s.parcel][bisect.bisect_right(times[s.parcel], s.at):][:1] if s.status == k else ():
-            yield Derivation((s.parcel, s.at, least), least, (("scan", least - 1, ALL),), [s.at])
+            yield Derivation((s.parcel, s.at, least), least, (("scan", least - 1, ALL),), [least])
 
 
 @unusual("depot: symbol, window: time, parcels: number",

@@ -151,16 +151,20 @@ public final class Derivations {
       if (use == FoldUse.WAITS) {
         // The least of some clocks is final as soon as no earlier fact can come.
         Set<Derivation> decided = waiting(fold.fold() == Literal.Fold.MIN ? wait.orSooner() : wait);
-        return turn.witnesses().isEmpty()
-            ? decided
-            : both(decided, ofMembers(turn, fold, rule, bindings));
+        if (!turn.witnesses().isEmpty()) {
+          return both(decided, ofMembers(turn, fold, rule, bindings));
+        }
+        // If nothing bounds it, the least member is found by a join, as a witness is.
+        if (fold.fold() != Literal.Fold.MIN || wait.latest() != Event.FOR_EVER) {
+          return decided;
+        }
       }
       Set<Derivation> members = ofMembers(turn, fold, rule, bindings);
       Derivation anyOfThem =
           members.stream()
               .map(Derivation::perhaps)
               .reduce(Derivation.withNoFact(FinalTime.AT_ONCE), Derivation::and);
-      if (use == FoldUse.EITHER) {
+      if (use != FoldUse.STREAMS) {
         return both(Set.of(anyOfThem), waiting(wait.orSooner()));
       }
       // Each member reaches the threshold together with some of the others.
