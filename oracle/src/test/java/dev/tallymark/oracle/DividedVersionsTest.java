@@ -32,6 +32,30 @@ class DividedVersionsTest {
   /** The end of a window within a negation or an aggregate. */
   private static final Pattern WINDOW = Pattern.compile("(\\{ [^.]*?<=? \\w+ \\+ \\(?)\\d+");
 
+  /** Bodies for {@code o(p, t)}, in which it is least plain what the positive facts are. */
+  private static final List<String> CORNERS =
+      List.of(
+          "move{parcel: p, at: t}",
+          "move{parcel: p, at: t}, count : { scan{parcel: p} } >= 3",
+          "move{parcel: p, at: t}, count : { scan{parcel: p, at: u}, t < u, u <= t + 6 } >= 2",
+          "move{parcel: p, at: t}, m = max u : { scan{parcel: p, at: u} }, m > t + 3",
+          "quota(p, t), count : { scan{parcel: p} } >= 2",
+          "quota(p, t), !{ scan{parcel: p, at: u}, t + 4 <= u, u <= t + 6 }",
+          "quota(p, t), held(p) @ 7",
+          "quota(p, t)",
+          "tick(4, t), held(p) @ t",
+          "quota(p, _), tick(5, t), !{ scan{parcel: p, at: u}, t - 5 < u, u <= t }",
+          "scan{parcel: p, at: u}, tick(3, t), u < t, t <= u + 6, !{ move{parcel: p, at: t} }",
+          "scan{parcel: p, at: s}, t = min u : { move{parcel: p, at: u}, u > s }",
+          "move{at: t}, _ = max u : { scan{parcel: p, at: u}, u <= t }",
+          "scan{parcel: p, due: t}, !{ move{parcel: p, at: u}, t - 2 <= u, u <= t + 4 }",
+          "scan{parcel: p, at: t}, quota(p, w), !{ move{parcel: p, at: u}, t < u, u <= t + w + 3 }",
+          "scan_late{parcel: p, at: t}, !{ move{parcel: p, at: u}, t < u, u <= t + 4 }",
+          "scan{parcel: p, at: t}, move{parcel: p}",
+          "o(q, s), pack{item: q, container: p, at: t}, s < t, t <= s + 4",
+          "scan{parcel: p, at: t}, !{ o(p, s), t - 3 <= s, s < t }",
+          "scan{parcel: p, at: s}, t = s / 4, n = count : { move{at: u}, u / 4 = t }, n < 3");
+
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
   private final AtomicInteger decidedAfterTheEnd = new AtomicInteger();
 
@@ -51,6 +75,14 @@ class DividedVersionsTest {
         120,
         seed -> RandomCases.around(IndirectNegations.of(new SplittableRandom(seed)), seed),
         DividedVersionsTest::withOtherWindows);
+  }
+
+  @Test
+  void thresholdsStatesTicksAndRulesWithNoFactReplaceEachOther() {
+    run(
+        200,
+        seed -> RandomCases.around(corners(new SplittableRandom(seed)), seed),
+        (_, random) -> corners(random));
   }
 
   @Test
@@ -173,6 +205,23 @@ class DividedVersionsTest {
     return NUMBER
         .matcher(old.program())
         .replaceAll(number -> random.nextInt(5) < 2 ? "" + random.nextInt(1, 8) : number.group());
+  }
+
+  /** The comment gets every stream fed. */
+  private static String corners(SplittableRandom random) {
+    var text =
+        new StringBuilder(
+            """
+            // scan{} scan_late{} move{}
+            .state held(p: symbol)
+            +held(p) @ t :- pack{item: p, at: t}.
+            -held(p) @ t :- pack{container: p, at: t}.
+            .decl o(p: symbol, t: time) .output o
+            """);
+    random
+        .ints(random.nextInt(1, 3), 0, CORNERS.size())
+        .forEach(body -> text.append("o(p, t) :- %s.%n".formatted(CORNERS.get(body))));
+    return text.toString();
   }
 
   private static String withOtherRules(Case old, SplittableRandom random) {
