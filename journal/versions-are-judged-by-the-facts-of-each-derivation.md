@@ -71,3 +71,12 @@ Only a request may give candidates up. A table that changes a program's rows mus
 `VersionModelsTest`, `checks/promises/test_starts.py` and the forgeries break these in turn.
 
 Where the oracle cannot bound the span of a join, as in any recursion, it allows an old version's derivations with facts beyond C, and does not demand them.
+
+## What the first runs found
+
+No wrong or lost row, and no invalid clock: in the 412 simulator seeds that ran to their end with every seed drawing changes, in 1,200 chains of corner cases,
+and on real fleets under faults (`versions` of `checks/run.py`; `calm`, `unusual`, `starts` and `no-handover` of the promise check).
+Eight more seeds failed: seven by faults of the simulator itself, which are mended, and one by its time limit on a loaded machine.
+
+Listing the clock of each cookbook program and of each program of the checks found two faults that no judge of rows could, since a later clock is still valid.
+Calendar days were divided at T, so that an edit gave two counts for the day. And a version that waited until a fact's `due` never ended.
