@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.PlanSummary;
@@ -403,6 +404,7 @@ public final class CompilingExaminer implements Examiner {
             localWork,
             Estimate.NOTHING,
             guesses,
+            both.plan().outputs(),
             NewRules.refusals(written, both.plan()));
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }

@@ -63,6 +63,8 @@ class AbuseIT {
     Node sam = admin.as(token("sam", "\"analyst\""));
     String prefix = HEAD + "o(t, \"\") :- scan{parcel: p, at: t}, substr(p, 0, 1) = \"P\".";
     sam.insist("PUT", "/v1/programs/prefix", prefix).is(201);
+    String neverRuns = ".decl x(t: time) .output x x(t) :- scan{parcel: \"P7\", at: t}.";
+    sam.insist("PUT", "/v1/programs/prefix?replace=true", neverRuns).is(422);
     sam.insist("DELETE", "/v1/programs/prefix", "").is(204);
     String listed = HEAD + "o(t, n) :- scan{parcel: p, at: t}, region(p, n), p != \"P1\".";
     sam.insist("POST", "/v1/ask", listed).is(200);

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.Estimate;
@@ -30,15 +31,16 @@ public interface Examiner {
       LocalWork localWork,
       Estimate estimate,
       Guesses guesses,
+      List<Relation> outputs,
       List<Diagnostic> refusalsIfNew)
       implements Verdict {
     public Accepted(
         ObjectNode analysis, CompiledProgram compiled, LocalWork localWork, Estimate estimate) {
-      this(analysis, compiled, localWork, estimate, Guesses.NONE, List.of());
+      this(analysis, compiled, localWork, estimate, Guesses.NONE, List.of(), List.of());
     }
 
     public Accepted with(Estimate made) {
-      return new Accepted(analysis, compiled, localWork, made, guesses, refusalsIfNew);
+      return new Accepted(analysis, compiled, localWork, made, guesses, outputs, refusalsIfNew);
     }
 
     /** The verdict on rules that the fleet does not run yet. */

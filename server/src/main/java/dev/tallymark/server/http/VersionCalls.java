@@ -8,6 +8,8 @@ import com.github.difflib.patch.Patch;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.privacy.Guesses;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Deployment;
@@ -27,9 +29,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -170,6 +174,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
           if (!same) {
             programs.planRoom().require(session, accepted.compiled().plan());
           }
+          if (!accepted.guesses().equals(Guesses.NONE)) {
+            requireSameOutputs(session, program, accepted.outputs());
+          }
           GuessGate.pass(
               session,
               program.name(),
@@ -177,6 +184,17 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               () -> propose(session, request, accepted.analysis()));
         },
         ProgramCalls::refuse);
+  }
+
+  /** Rules that cannot take over never run, so they are refused before their guesses count. */
+  private static void requireSameOutputs(
+      Session<Tally> session, Deployment program, List<Relation> outputs) {
+    List<Relation> before = session.ask(machines -> machines.role().outputs(program));
+    if (!before.isEmpty()
+        && NewSource.objection(before, outputs).orElse(null) instanceof String reason) {
+      var refusal = new ReplaceOutcome.CannotStart(new TreeMap<>(Map.of(program.name(), reason)));
+      var _ = ReplaceProblems.requireDone(session.exchange(), refusal, "start");
+    }
   }
 
   private void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {

@@ -119,8 +119,13 @@ public record NewSource(
   @Override
   public Optional<String> objection(Deployment program, RunPlanner planner) {
     ProgramVersion last = program.history().getLast();
-    SortedSet<String> had = headings(planner.outputs(last));
-    SortedSet<String> has = headings(planner.outputs(version(last, 0, last.tables())));
+    return objection(planner.outputs(last), planner.outputs(version(last, 0, last.tables())));
+  }
+
+  /** Why a version with these outputs cannot follow one with those before. */
+  public static Optional<String> objection(List<Relation> before, List<Relation> outputs) {
+    SortedSet<String> had = headings(before);
+    SortedSet<String> has = headings(outputs);
     return has.equals(had)
         ? Optional.empty()
         : Optional.of(
