@@ -538,7 +538,7 @@ paths:
         content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
       responses:
         '200':
-          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete. It has `warnings` and `undefined_results` if there are any.'
+          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete. It has `undefined_results`, and with `progress=true` also `warnings`, if there are any.'
           content: {application/x-ndjson: {schema: {type: string}}}
         '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
         default: {$ref: '#/components/responses/Problem'}

@@ -165,7 +165,7 @@ final class AskCall {
 
     private void finish(Question.Complete complete) {
       ObjectNode last = Json.object().put("done", true);
-      last.setAll(AskJson.caveats(ask));
+      last.setAll(AskJson.caveats(ask, verbose));
       if (!complete.writtenOff().isEmpty()) {
         last.set("written_off", Json.tree(complete.writtenOff()));
       }
@@ -193,6 +193,9 @@ final class AskCall {
         header("Tallymark-Start", ask.covered().start());
         header("Tallymark-Since", ask.covered().firstFact());
         header("Tallymark-Through", ask.through());
+        if (!ask.warnings().isEmpty()) {
+          header("Tallymark-Warnings", ask.warnings().size());
+        }
         exchange.beginStream("application/x-ndjson");
       }
     }

@@ -27,9 +27,9 @@ final class AskJson {
   /**
    * For the last line. It has no member if there is nothing to tell, and null for what is unknown.
    */
-  static ObjectNode caveats(Ask ask) {
+  static ObjectNode caveats(Ask ask, boolean withWarnings) {
     ObjectNode json = Json.object();
-    if (!ask.warnings().isEmpty()) {
+    if (withWarnings && !ask.warnings().isEmpty()) {
       json.set("warnings", Json.tree(ask.warnings()));
     }
     if (ask.undefinedResults().isEmpty()) {
