@@ -3,7 +3,9 @@ package dev.tallymark.input;
 import java.time.LocalDate;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -47,6 +49,9 @@ public final class TimeUnitCheck {
           new Reading("a spreadsheet's date", SPELL_IT, n -> n + SPREADSHEET_DAY_ZERO),
           new Reading("a date without its hyphens", SPELL_IT, TimeUnitCheck::dayOfDigits));
 
+  private static final List<TimeUnit> UNITS =
+      List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
+
   private final Fields fields;
   private final int clock;
   private final long recentFrom;
@@ -56,7 +61,7 @@ public final class TimeUnitCheck {
   /** Times that are a date in some other unit. */
   private long doubtful;
 
-  /** Rows whose clock is small, and a date in no other unit. */
+  /** Rows whose clock is small, and a date in no other unit. A 0 may only stand for no time. */
   private long plainlySmall;
 
   /** {@code clock} is the position of the stream's clock column. */
@@ -67,6 +72,23 @@ public final class TimeUnitCheck {
     recentThrough = today.plusMonths(1).toEpochDay();
   }
 
+  /** One unit is given for all files and columns, and some of them may be in another. */
+  static void requireNoOtherUnit(long count, TimeUnit given, Field field, long line)
+      throws BadInput {
+    for (TimeUnit unit : UNITS) {
+      if (unit != given && isOfOurTime(unit.toDays(count))) {
+        throw new BadInput(
+            line,
+            "has a time in `%s` that looks like %s, and not like %s. %s, or use one unit in all files and columns"
+                .formatted(
+                    field.name(),
+                    unit.name().toLowerCase(Locale.ROOT),
+                    given.name().toLowerCase(Locale.ROOT),
+                    SPELL_IT));
+      }
+    }
+  }
+
   public void see(Row row) {
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).type() == Field.Type.TIME
@@ -74,6 +96,7 @@ public final class TimeUnitCheck {
           && !isOfOurTime(time / 1000 / DAY_SECONDS)
           && !noteDoubt(time, fields.get(i), row.line())
           && i == clock
+          && time != 0
           && time < SMALL_BELOW) {
         plainlySmall++;
       }

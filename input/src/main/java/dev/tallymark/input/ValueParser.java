@@ -32,7 +32,10 @@ record ValueParser(Target target, TimeUnit unit, boolean pointMayGroup) {
       Pattern.compile("[-+]?\\d{1,40}(?:\\.\\d{0,40})?(?:[eE][-+]?\\d{1,2})?");
   private static final Pattern POINT_OR_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern WITH_SEPARATORS = Pattern.compile("[-+]?\\d++[.,'\\h][\\d.,'\\h]++");
-  private static final String INVISIBLE = "\0\u00A0\u2007\u200B\u202F\uFEFF";
+  private static final String NO_BREAK_SPACES = "\u00A0\u2007\u202F";
+
+  /** They are invisible, but part of the spelling of some words, even at their end. */
+  private static final String JOINERS = "\u200C\u200D";
 
   ValueParser(Target target, TimeUnit unit) {
     this(target, unit, false);
@@ -144,12 +147,15 @@ record ValueParser(Target target, TimeUnit unit, boolean pointMayGroup) {
     if (spelled.isPresent()) {
       return spelled.getAsLong();
     }
-    return unit == TimeUnit.MILLISECONDS
-        ? number(text, field, line)
-        : decimal(text, field, line)
-            .multiply(BigDecimal.valueOf(unit.toNanos(1), 6))
-            .setScale(0, RoundingMode.FLOOR)
-            .longValueExact();
+    if (unit == TimeUnit.MILLISECONDS) {
+      return number(text, field, line);
+    }
+    BigDecimal count = decimal(text, field, line);
+    TimeUnitCheck.requireNoOtherUnit(count.longValue(), unit, field, line);
+    return count
+        .multiply(BigDecimal.valueOf(unit.toNanos(1), 6))
+        .setScale(0, RoundingMode.FLOOR)
+        .longValueExact();
   }
 
   private static BigInteger whole(String text, Field field, long line) throws BadInput {
@@ -198,6 +204,10 @@ record ValueParser(Target target, TimeUnit unit, boolean pointMayGroup) {
   }
 
   private static boolean isInvisible(char one) {
-    return (one == 0 || one > '~') && INVISIBLE.indexOf(one) >= 0;
+    if (one <= '~') {
+      return one == 0;
+    }
+    return NO_BREAK_SPACES.indexOf(one) >= 0
+        || (Character.getType(one) == Character.FORMAT && JOINERS.indexOf(one) < 0);
   }
 }

@@ -104,6 +104,27 @@ class FactsTest {
   }
 
   @Test
+  void aDateInAnotherUnitThanTheGivenOneIsRefused() throws IOException {
+    byte[] mixed = "depot,at\nd0,1740819600\nd0,1740819600000".getBytes(UTF_8);
+    assertThatThrownBy(() -> read(mixed, TimeUnit.SECONDS))
+        .hasMessageContainingAll("line 3", "like milliseconds, and not like seconds");
+    assertThatThrownBy(() -> read(mixed, TimeUnit.MICROSECONDS))
+        .hasMessageContainingAll("line 2", "like seconds, and not like microseconds");
+    assertThat(read("depot,at\nd0,1740819600000000000".getBytes(UTF_8), TimeUnit.NANOSECONDS))
+        .containsExactly("{\"depot\":\"d0\",\"at\":1740819600000}");
+  }
+
+  @Test
+  void aMarkThatWasPastedWithAValueIsRefusedButAJoinerIsSpelling() throws IOException {
+    for (int mark : new int[] {0xAD, 0x200B, 0x200E, 0x200F, 0x202A, 0x202C, 0x2060, 0xFEFF}) {
+      refuses("depot,at\nsecret" + Character.toString(mark) + ",1", 2, "invisible");
+      refuses("depot,at\n" + Character.toString(mark) + "secret,1", 2, "invisible");
+    }
+    String joined = "d0" + Character.toString(0x200D);
+    assertThat(read("depot,at\n" + joined + ",1").getFirst()).contains(joined);
+  }
+
+  @Test
   void aUnitAppliesToNumbersAlone() throws IOException {
     byte[] text = "depot,at\nd0,1500.25\nd0,1970-01-01T00:00:01Z".getBytes(UTF_8);
     assertThat(read(text, TimeUnit.SECONDS))

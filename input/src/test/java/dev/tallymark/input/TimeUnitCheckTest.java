@@ -43,6 +43,12 @@ class TimeUnitCheckTest {
     assertThat(verdict(Calendar.REAL, times)).contains("line 2", "seconds");
   }
 
+  @Test
+  void aClockOfZeroVouchesForNothing() {
+    assertThat(verdict(Calendar.REAL, 0, SECONDS)).contains("line 2", "seconds");
+    assertThat(verdict(Calendar.REAL, 0, 1000 * SECONDS)).isEmpty();
+  }
+
   private static String verdict(Calendar calendar, long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
     var check = new TimeUnitCheck(fields, 0, LocalDate.of(2027, 1, 8));
