@@ -15,11 +15,12 @@ import dev.tallymark.seal.Time;
 public record SourceOffset(String topicId, long epoch, long offset, long mark) {
   /**
    * Whether it is at least as far as another. The epoch counts first, because a broker that has
-   * lost the end of a partition gives those offsets out again, under a higher epoch.
+   * lost the end of a partition gives those offsets out again, under a higher epoch. An unknown
+   * epoch, as after an operator's reset, is not an earlier one: the offset alone counts.
    */
   boolean covers(SourceOffset other) {
     return topicId.equals(other.topicId)
-        && (epoch == other.epoch ? offset >= other.offset : epoch > other.epoch);
+        && (other.epoch < 0 || epoch == other.epoch ? offset >= other.offset : epoch > other.epoch);
   }
 
   void write(Out out) {

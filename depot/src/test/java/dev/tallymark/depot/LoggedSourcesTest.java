@@ -43,6 +43,17 @@ class LoggedSourcesTest {
   }
 
   @Test
+  void norCanOneWhoseOffsetsWereResetAfterTheBackup() {
+    append(Map.of(), at(0, 1), 10);
+
+    assertThat(close(at(-1, 9), 100)).isEqualTo(new Depot.BehindSource());
+    assertThat(append(at(-1, 9), at(0, 10), 30)).isEqualTo(new Depot.BehindSource());
+
+    append(at(0, 1), at(0, 9), 20);
+    assertThat(close(at(-1, 9), 100)).isEqualTo(new Depot.Closed(100));
+  }
+
+  @Test
   void refusedFactsMoveNoOffset() {
     close(Map.of(), 100);
     assertThat(append(Map.of(), at(0, 1), 50)).isInstanceOf(Depot.Late.class);
