@@ -468,7 +468,7 @@ class Judge:
                 where = (self.at(call), kind, call.get("program") or call.get("relation", ""), status, detail[:300])
                 if status == 422 and "expired" in detail:
                     self.expect(self.history.setting["retain"] and not self.is_stored(call), "R2", "a call was refused for facts that are stored", *where)
-                elif status == 422 and "written off" in detail and not (kind == "deploy" and call.get("query", call).get("since") is not None):
+                elif status == 422 and kind == "priority" and "written off" in detail:
                     # `final_catalog` and `subscribers` demand that the program runs on where it is.
                     self.expect(any(other["sent"] < call["t"] for other in self.of["write-off"]), "F5 P6", "a call was refused for a write-off that nobody made", *where)
                 else:

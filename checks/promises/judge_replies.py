@@ -55,9 +55,7 @@ class ReplyJudge(Judge):
         errors = [(ask, ask["lines"][-1]["error"]) for ask in self.of["ask"] if "error" in ask["lines"][-1]]
         for ask, problem in errors + [(ask, ask["reply"]) for ask in self.of["ask refused"]]:
             expired = problem["status"] == 422 and self.history.setting["retain"] and "expired" in problem["detail"]
-            lost = (problem["status"] == 422 and "written off" in problem["detail"] and ask["query"].get("since") is None
-                    and any(call["sent"] < ask["t"] for call in self.of["write-off"]))
-            self.expect(problem["status"] in UNKNOWN or expired or lost, "F5 Q1", "a good question was refused for good", self.at(ask), ask["shape"], ask["query"], problem)
+            self.expect(problem["status"] in UNKNOWN or expired, "F5 Q1", "a good question was refused for good", self.at(ask), ask["shape"], ask["query"], problem)
 
     def least_close(self, moment):
         """How far every depot had surely closed every stream."""

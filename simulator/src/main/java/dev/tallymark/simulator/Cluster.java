@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,6 +122,22 @@ final class Cluster {
 
   boolean isWrittenOff(String depot) {
     return newestFleet().sites().get(depot) instanceof Site site && site.isWrittenOff();
+  }
+
+  /**
+   * Whether a run from {@code since} reaches a close of a site that was written off after its
+   * program was added. The closes are the simulator's own record, not the catalog's.
+   */
+  boolean readsWrittenOffFacts(long origin, long since) {
+    return depots.values().stream()
+        .filter(depot -> isWrittenOff(depot.name()) && since <= depot.latestClose())
+        .anyMatch(
+            depot ->
+                fleets().headMap(origin).values().stream()
+                    .noneMatch(
+                        earlier ->
+                            earlier.sites().get(depot.name()) instanceof Site site
+                                && site.status().writeOff().filter(WriteOff::holds).isPresent()));
   }
 
   World world() {

@@ -84,6 +84,10 @@ final class DepotRecord {
     return closes.get(stream).lastKey();
   }
 
+  long latestClose() {
+    return closes.stream().mapToLong(NavigableMap::lastKey).max().orElseThrow();
+  }
+
   boolean hadClosed(int stream, long through, long step) {
     Map.Entry<Long, Long> close = closes.get(stream).ceilingEntry(through);
     return close != null && close.getValue() <= step;

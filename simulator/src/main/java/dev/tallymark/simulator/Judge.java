@@ -6,9 +6,9 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Depots;
@@ -137,19 +137,31 @@ final class Judge {
             .anyMatch(run -> run.origin() == program.origin() && run.resumedFrom() == through);
   }
 
-  /** Whether it has lost its state or its answers, and the facts for a new run are written off. */
-  boolean needsTheOperator() {
+  /** Its runs that have lost their state or their answers, and whose facts are written off. */
+  List<Deployment> strandedRuns() {
     Fleet fleet = cluster.newestFleet();
     return fleet
         .restartable()
         .filter(run -> run.origin() == program.origin())
-        .anyMatch(
+        .filter(
             run ->
-                !WrittenOffSites.of(fleet).forgottenBy(run).isEmpty()
-                    || (run.id() <= lostByVersion
-                        && MissingFacts.ofRun(fleet, run.origin(), program.since())
-                            .filter(MissingFacts::areWrittenOff)
-                            .isPresent()));
+                run.id() <= lostByVersion || !WrittenOffSites.of(fleet).forgottenBy(run).isEmpty())
+        .filter(
+            run ->
+                cluster.readsWrittenOffFacts(run.origin(), Math.min(run.since(), program.since())))
+        .toList();
+  }
+
+  /** A run that could go on from its saved progress must not wait for the operator. */
+  void checkCannotGoOn(Deployment run, long progress) {
+    if (progress > run.startPoint().start() && strandedRuns().contains(run)) {
+      Violation.check(
+          CompiledProgram.compile(run, cluster.genesis(), run.startAfter(progress)).stream()
+              .allMatch(it -> cluster.readsWrittenOffFacts(run.origin(), it.lookBack().earliest())),
+          "a program whose progress is beyond the lost facts goes on by itself",
+          progress,
+          run);
+    }
   }
 
   long expiries() {

@@ -28,11 +28,15 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** In some runs, programs are replaced and static relations get new tables, at any time. */
 final class NewVersions {
+  private static final Pattern WRITTEN_OFF =
+      Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
+
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
   private static final int TRIES = 20;
 
@@ -159,7 +163,8 @@ final class NewVersions {
                 counts.merge(kind + " too late", 1L, Long::sum);
             case ReplaceOutcome.CannotStart(var reasons) -> {
               Violation.check(
-                  reasons.values().stream().allMatch(this::mayKeepFromStarting),
+                  reasons.entrySet().stream()
+                      .allMatch(one -> mayKeepFromStarting(one.getKey(), one.getValue())),
                   "a good version is not refused",
                   reasons);
               counts.merge(kind + " that cannot start", 1L, Long::sum);
@@ -169,10 +174,14 @@ final class NewVersions {
         });
   }
 
-  private boolean mayKeepFromStarting(String reason) {
-    if (reason.contains("written off")) {
-      return cluster.depots().keySet().stream()
-          .anyMatch(depot -> reason.contains(depot) && cluster.isWrittenOff(depot));
+  private boolean mayKeepFromStarting(String name, String reason) {
+    Matcher lost = WRITTEN_OFF.matcher(reason);
+    if (lost.find()) {
+      long since = lost.group(1) == null ? Time.NEVER : Long.parseLong(lost.group(1));
+      return cluster.isWrittenOff(lost.group(2))
+          && cluster.fleets().values().stream()
+              .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
+              .anyMatch(program -> cluster.readsWrittenOffFacts(program.origin(), since));
     }
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")

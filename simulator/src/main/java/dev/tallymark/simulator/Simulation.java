@@ -769,13 +769,21 @@ public final class Simulation {
   /** As the runbook says, once a program has had ample time to go on by itself. */
   private void removeStrandedPrograms() {
     for (Judge judge : judges) {
-      if (!judge.mayHaveLostAnswers() || !judge.needsTheOperator()) {
+      if (!judge.mayHaveLostAnswers() || judge.strandedRuns().isEmpty()) {
         strandedLooks.remove(judge.program().origin());
       } else if (strandedLooks.merge(judge.program().origin(), 1L, Long::sum)
           == STRANDED_MILLIS / LOOK_MILLIS) {
         tell(judge.program().name() + " cannot be rebuilt without the site that is written off");
         seen.merge("programs stranded by a write-off", 1L, Long::sum);
-        operator.after(0, new Change.RemoveProgram(judge.program().origin()), _ -> {});
+        Deployment run = judge.strandedRuns().getFirst();
+        operator.<Long>call(
+            0,
+            (node, done) -> node.tally().savedProgress(run, done),
+            _ -> true,
+            progress -> {
+              judge.checkCannotGoOn(run, progress);
+              operator.after(0, new Change.RemoveProgram(run.origin()), _ -> {});
+            });
       }
     }
   }
