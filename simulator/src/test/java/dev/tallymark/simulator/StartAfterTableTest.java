@@ -4,12 +4,18 @@ import static dev.tallymark.simulator.Reviser.done;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.node.fleet.Versions;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -206,6 +212,29 @@ class StartAfterTableTest {
     assertThat(ann.putRegion("south", 100 * HOUR))
         .as("a table for a reader with a fixed date")
         .isEqualTo(done(100 * HOUR, "p"));
+  }
+
+  /** An earlier build's plan has the table at the start, and none from before it. */
+  @Test
+  @KnownBug("the rows of an earlier build's plan")
+  void theyComeToAProgramThatAnEarlierBuildPlanned() {
+    var tables = startAfterAShorterTable().startPoint().scope().tables();
+    var scope = new RunScope(Time.FOR_EVER, tables, List.of(), new TreeMap<>());
+    var alone = new StartPoint(START.start(), START.since(), scope);
+    CompiledProgram earlier =
+        CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source("old", MISSING), alone)
+            .orElseThrow()
+            .asOfAnEarlierBuild(ScriptedFleet.SCHEMA);
+    var add = new Change.AddProgram("old", MISSING, 0, true).with(earlier);
+    var single = new Versions(Tenure.FIRST, List.of(), List.of(), /* tablesKnown= */ 2);
+    fleet.catalog.apply(add.with(add.options().withVersions(single)));
+    close(100);
+
+    List<String> parcels = parcelsOf(ann.now("old"));
+    assertThat(parcels).contains("own");
+    assertThat(parcels)
+        .as("the rows of an earlier build's plan")
+        .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
   }
 
   private Deployment startAfterAShorterTable() {
