@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
@@ -77,7 +78,9 @@ final class PlanLoader {
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    return compile(program.startPoint(), RangeEnds.AT_LAST_VALUE_AS_BEFORE)
+    return compile(
+            program.startPoint(),
+            new ProgramWaits(RangeEnds.AT_LAST_VALUE_AS_BEFORE, MinWaits.FOR_FIRST_FACT))
         .value()
         .map(CompiledProgram::plan)
         .filter(this::isStored);
@@ -94,16 +97,16 @@ final class PlanLoader {
   }
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
-    return compile(startPoint, ProgramRangeEnds.of(program, allRevisions));
+    return compile(startPoint, ProgramWaits.of(program, allRevisions));
   }
 
-  private Result<CompiledProgram> compile(StartPoint startPoint, RangeEnds ends) {
+  private Result<CompiledProgram> compile(StartPoint startPoint, ProgramWaits waits) {
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
-                  ends.during(
+                  waits.during(
                       () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint)));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);

@@ -2,7 +2,6 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -10,7 +9,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.ProgramRangeEnds;
+import dev.tallymark.node.fleet.ProgramWaits;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
@@ -28,7 +27,7 @@ import java.util.function.Supplier;
  * Runs the probes for one program on the fleet.
  *
  * @param facts the {@code since} and the static tables that the program sees
- * @param ends makes the probes stamp a row as the program does
+ * @param waits makes the probes stamp a row as the program does
  */
 record Probes(
     Caller caller,
@@ -36,9 +35,9 @@ record Probes(
     Source source,
     StartPoint facts,
     HiddenValues hidden,
-    RangeEnds ends) {
+    ProgramWaits waits) {
   Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
-    this(caller, program, source, facts, hidden, ProgramRangeEnds.of(program, caller.genesis()));
+    this(caller, program, source, facts, hidden, ProgramWaits.of(program, caller.genesis()));
   }
 
   /**
@@ -50,7 +49,7 @@ record Probes(
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
-    return caller.compute(source, () -> Result.of(ends.during(work), List.of()));
+    return caller.compute(source, () -> Result.of(waits.during(work), List.of()));
   }
 
   /**
@@ -63,7 +62,7 @@ record Probes(
         caller.accept(
             source,
             layout ->
-                ends.during(() -> QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))),
+                waits.during(() -> QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))),
         enough);
   }
 
@@ -73,7 +72,7 @@ record Probes(
         caller.accept(
             source,
             layout ->
-                ends.during(
+                waits.during(
                     () -> QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough))),
         enough);
   }
