@@ -130,7 +130,7 @@ def splits(t):
                 f"a subscriber did not stay connected: {[(kind, round(when)) for kind, when, _ in follower.events]}")
     for depot in t.named:
         book = t.fleet.ask(f"{depot}-b", "GET", "/v1/disclosures", admin=True).json.get("programs", {})
-        t.probe("api", all(set(book.get(name, ())) - {"blinded_tests"} == {"values", "tuples", "bytes"} for name in ("seen", "gone")), f"the ledger is {book}")
+        t.probe("api", all(set(book.get(name, ())) == {"values", "tuples", "bytes"} for name in ("seen", "gone")), f"the ledger is {book}")
         refused = call(t.fleet.known[f"{depot}-a"]["url"], "GET", "/v1/disclosures", t.fleet.config["analyst_token"]).status
         t.probe("api", refused == 403, f"an analyst's look at the ledger got {refused}")
 
