@@ -10,27 +10,27 @@
   <description>Distributed Datalog whose answers are final.</description>
 
   <modules>
-    <module>console</module>
-    <module>input</module>
-    <module>language</module>
-    <module>analyzer</module>
-    <module>seal</module>
-    <module>engine</module>
-    <module>node</module>
-    <module>fakes</module>
-    <module>depot</module>
-    <module>tally</module>
-    <module>catalog</module>
-    <module>server</module>
-    <module>proxy</module>
-    <module>client</module>
-    <module>connect</module>
-    <module>oracle</module>
-    <module>simulator</module>
-    <module>bench</module>
-    <module>workbench</module>
-    <module>fuzz</module>
-    <module>cli</module>
+    <module>tools/console</module>
+    <module>compiler/input</module>
+    <module>compiler/language</module>
+    <module>compiler/analyzer</module>
+    <module>runtime/seal</module>
+    <module>runtime/engine</module>
+    <module>runtime/node</module>
+    <module>lab/fakes</module>
+    <module>nodes/depot</module>
+    <module>nodes/tally</module>
+    <module>nodes/catalog</module>
+    <module>nodes/server</module>
+    <module>tools/proxy</module>
+    <module>tools/client</module>
+    <module>tools/connect</module>
+    <module>lab/oracle</module>
+    <module>lab/simulator</module>
+    <module>lab/bench</module>
+    <module>lab/workbench</module>
+    <module>lab/fuzz</module>
+    <module>tools/cli</module>
   </modules>
 
   <properties>
@@ -235,7 +235,7 @@
            journal/against-flink.md. -->
       <id>flink</id>
       <modules>
-        <module>flink</module>
+        <module>lab/flink</module>
       </modules>
     </profile>
     <profile>

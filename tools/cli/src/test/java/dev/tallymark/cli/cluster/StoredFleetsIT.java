@@ -1,0 +1,114 @@
+package dev.tallymark.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.TestPorts;
+import dev.tallymark.server.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Fleets that earlier builds wrote open whole, and go on as they did under those builds. {@code
+ * lab/checks/stores/record.py} recorded them.
+ */
+class StoredFleetsIT {
+  @TempDir Path temp;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3/all-facts", "3/expired-facts"})
+  void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
+    Path dir = unpack(name);
+    JsonNode record = Json.MAPPER.readTree(dir.resolve("record.json"));
+    try {
+      Shell.succeed(Shell.tallymark("up", "--dir", dir, "--tally-heap", "1g"));
+      var cluster = new Cluster(dir);
+      checkFacts(cluster, record);
+      checkCatalogAndSeals(cluster.node("t0"), record);
+      for (var program : record.get("programs").properties()) {
+        try (var stream = cluster.node("t1").subscribe(program.getKey())) {
+          assertThat(rows(stream.through(record.get("stopped_at").longValue()).answers().stream()))
+              .as(program.getKey())
+              .isEqualTo(rows(program.getValue().get("answers").valueStream()));
+        }
+      }
+      for (JsonNode call : record.get("later_calls")) {
+        cluster
+            .node(call.get(0).asString())
+            .insist(call.get(1).asString(), call.get(2).asString(), call.get(3).asString())
+            .is(200);
+      }
+      checkLaterAnswers(cluster.node("t0"), record);
+    } finally {
+      Shell.tallymark("down", "--dir", dir);
+    }
+  }
+
+  private static void checkFacts(Cluster cluster, JsonNode record) throws Exception {
+    for (var depot : record.get("facts").properties()) {
+      for (var stream : depot.getValue().properties()) {
+        Reply audit =
+            cluster.node(depot.getKey() + "-a").insist("GET", "/v1/facts/" + stream.getKey(), "");
+        assertThat(audit.is(200).text().lines().map(Json.MAPPER::readTree))
+            .containsExactlyElementsOf(stream.getValue());
+      }
+    }
+  }
+
+  private static void checkCatalogAndSeals(Node tally, JsonNode record) throws Exception {
+    tally.as(record.at("/tokens/issued").asString()).insist("GET", "/v1/programs", "").is(200);
+    tally.as(record.at("/tokens/revoked").asString()).insist("GET", "/v1/programs", "").is(401);
+    for (var seal : record.get("seals").properties()) {
+      tally.insist("GET", "/v1/seals/" + seal.getKey(), "").has(seal.getValue().toString());
+    }
+    for (var program : record.get("programs").properties()) {
+      Reply listed = tally.insist("GET", "/v1/programs/" + program.getKey() + "/versions", "");
+      for (String field : List.of("version", "source", "from", "tables")) {
+        assertThat(listed.is(200).json().get("versions").findValues(field))
+            .as("%s of %s", field, program.getKey())
+            .isEqualTo(program.getValue().get("versions").findValues(field));
+      }
+    }
+  }
+
+  /** The cursor of the earlier build brings just the answers that came after it. */
+  private static void checkLaterAnswers(Node tally, JsonNode record) throws Exception {
+    for (var program : record.get("programs").properties()) {
+      JsonNode recorded = program.getValue();
+      var cursor = Optional.of(recorded.get("cursor").asString());
+      try (var stream = tally.subscribe(program.getKey(), cursor)) {
+        List<JsonNode> later = stream.through(record.get("end").longValue()).answers();
+        assertThat(later).as(program.getKey()).isNotEmpty();
+        assertThat(rows(Stream.concat(recorded.get("answers").valueStream(), later.stream())))
+            .as(program.getKey())
+            .isEqualTo(rows(recorded.get("all_answers").valueStream()));
+      }
+    }
+  }
+
+  private static List<String> rows(Stream<JsonNode> answers) {
+    return answers.map(answer -> answer.get("version") + " " + answer.get("row")).sorted().toList();
+  }
+
+  /** Only the ports are changed, to ones that are free here. */
+  private Path unpack(String name) throws Exception {
+    Path dir = Files.createDirectory(temp.resolve("fleet"));
+    Path archive =
+        Shell.HOME.resolve("tools/cli/src/test/resources/store-version-" + name + ".tar.gz");
+    Shell.succeed(Shell.run("tar", "--extract", "--file", archive, "--directory", dir));
+    Path file = dir.resolve("config/fleet.json");
+    JsonNode config = Json.MAPPER.readTree(file);
+    for (JsonNode node : config.get("nodes")) {
+      ((ObjectNode) node).put("httpPort", TestPorts.claim()).put("peerPort", TestPorts.claim());
+    }
+    Files.writeString(file, config.toString());
+    return dir;
+  }
+}
