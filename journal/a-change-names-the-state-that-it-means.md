@@ -1,7 +1,7 @@
 # A change names the state that it means
 
 **The problem.** A `DELETE` lay in a paused tally node. Its caller repeated it at another node and added a new program of that name. The first node woke, and deleted the new program with its answers.
-[Deadlines](an-abandoned-try-undid-a-later-change.md) had mended that only for callers that sent one, and only if no clock went back. A cap or a depot's clock could still be set late, because the node that took the call checked the deadline, and could be paused after that.
+[Deadlines](bugs/an-abandoned-try-undid-a-later-change.md) had mended that only for callers that sent one, and only if no clock went back. A cap or a depot's clock could still be set late, because the node that took the call checked the deadline, and could be paused after that.
 A client whose connection broke had to wait out its timeout, 10 to 45 s.
 
 **The decision.** Each thing that can be changed has an entity tag, and a change may carry it as `If-Match`. It is compared where changes are put in order: in `Transition`, which the catalog's ledger runs, and at the depot's owner, against its log.

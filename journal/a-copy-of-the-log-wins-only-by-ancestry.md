@@ -5,7 +5,7 @@
 After a site had been rolled back and had gone on, a snapshot from the abandoned time could replace the live log. If it had expired past the live log's end, the live facts were not even set aside.
 Two tests of `OldDiskAfterRestoreTest` showed that, and were marked as known bugs.
 
-[Earlier fixes](an-old-disk-erased-a-restored-sites-facts.md) had each added a tie-breaker: the mark of a restore, the last commit, the newest expired time, and at last the time of day.
+[Earlier fixes](bugs/an-old-disk-erased-a-restored-sites-facts.md) had each added a tie-breaker: the mark of a restore, the last commit, the newest expired time, and at last the time of day.
 Each was a guess, because the two things that the protocol went by do not last. A rollback takes the numbers of terms back, and expiry destroys the digests.
 
 ## The decision

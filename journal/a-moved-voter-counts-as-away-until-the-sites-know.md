@@ -16,7 +16,7 @@ We took the third. A lost quorum is an ordinary fault, and the first option woul
 **How.** A node saves a peer's move before it hears anything from it, and then refuses the old machine (`Moves`). So once all nodes of all sites but a tenth have replied to the new machine, the old one cannot get the replies that it needs.
 Until then the new machine says so in its reports, and a name is used again only by the rule for a node that is away.
 
-[The earlier entry](p2-a-name-passed-to-another-program.md) had rejected this, because in two cases the old machine asks nobody.
+[The earlier entry](bugs/p2-a-name-passed-to-another-program.md) had rejected this, because in two cases the old machine asks nobody.
 
 - *While the depots are closed ahead.* That ends at a time which the new machine knows too, so it stays away until then.
 - *In a fleet of two voters.* That exception is gone: such a voter now needs one site's word, as any of three does. A lone voter of two that reaches no depot answers 503 to a call with no cursor.

@@ -23,4 +23,4 @@ a temporal cycle can decide its ready candidates without looking at the others.
 table asks for a group only when something selects it (an outer variable, a constant, a filter, a relation
 of one column), and a "group" that is nearly the fleet costs a lookup and a long list in every seal, for
 nothing. Conditions are still carried up from rule to rule, in case a later one anchors them.
-We have since [undone this](b7-two-waits-that-a-rule-does-not-need.md): a table need not list the whole fleet.
+We have since [undone this](bugs/b7-two-waits-that-a-rule-does-not-need.md): a table need not list the whole fleet.

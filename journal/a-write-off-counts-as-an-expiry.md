@@ -1,7 +1,7 @@
 # A write-off counts as an expiry
 
 **The problem.** A written-off site's facts live on only in the twins' state. Any new run lacks them, and takes them for absent. Only a change of priority was refused for that.
-A review gave one of two equal programs larger quotas after a write-off: it raised ten false alerts, and dropped a true one. After the loss of every tally disk, [a delivered count came again with another value](a-rebuild-after-a-write-off-gives-other-answers.md).
+A review gave one of two equal programs larger quotas after a write-off: it raised ten false alerts, and dropped a true one. After the loss of every tally disk, [a delivered count came again with another value](bugs/a-rebuild-after-a-write-off-gives-other-answers.md).
 All those answers were labeled, but nobody had asked to forget anything.
 
 **The cause.** Expiry had one check, in the catalog, which every new run passes. Write-offs had four guards at the callers (`PriorityCalls`, `OutdatedPlans` and two in `Berth`), and every other caller had none.

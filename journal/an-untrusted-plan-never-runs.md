@@ -1,6 +1,6 @@
 # A plan of an untrusted planner never runs
 
-**The problem.** Early planners had faults that lost rows after a `start`, or cut waits short. [The first cure](w1-old-plans-kept-their-faults.md) guessed which stored plans were affected,
+**The problem.** Early planners had faults that lost rows after a `start`, or cut waits short. [The first cure](bugs/w1-old-plans-kept-their-faults.md) guessed which stored plans were affected,
 by looking for unusual terms and comparing the shapes of their waits with a fresh plan. The guess was relaxed four times, and a plan whose facts had expired still ran on and lacked rows, with only a line in the log.
 
 **The decision.** Plans have carried a mark since those faults were fixed. One without it is treated like a plan that cannot be decoded, for which there was a path already:

@@ -1,6 +1,6 @@
 # A twin withholds the streamed answers from before a program's start
 
-*The exception for optional answers was a bug: see [W1](w1-a-withheld-derivation-hid-a-later-one.md).*
+*The exception for optional answers was a bug: see [W1](bugs/w1-a-withheld-derivation-hid-a-later-one.md).*
 
 **Problem.** A program that starts now may still read far back: `reached` reads every dispatch. It then derived, stored and delivered
 the whole past, which the API allows but nobody asked for. At 60 depots that was 32 million answers, and the live answers of the lane queued behind them.

@@ -9,7 +9,7 @@ A twin had caught up only when all its programs had. With ten new programs a min
 | Excuse the programs that the checkpoint shows far behind | A checkpoint made while the twin is catching up shows all of them so, and a second restart would excuse them all |
 | **Remember which programs have ever been live** | Chosen. The set is part of the checkpoint, so a copy inherits it |
 
-A twin waits five seconds for all programs, and then only for those. One that started from nothing excuses only [those that were added after it began](steady-changes-kept-a-twin-from-being-whole.md).
+A twin waits five seconds for all programs, and then only for those. One that started from nothing excuses only [those that were added after it began](bugs/steady-changes-kept-a-twin-from-being-whole.md).
 No fact expires any sooner, since that goes by positions in the logs and not by this.
 
 The test for a twin that starts from nothing found another defect. An emptied node that could not reach the catalog took the founding version for current, had no programs to catch up with, and served. It now waits for the catalog.

@@ -5,9 +5,9 @@
 A site and the catalog each inferred "we are new" from finding nothing.
 
 - A site that had lost both disks, in a fleet that had lost its catalog, began an empty log and passed for a quiet depot. `NewSiteTest.norIfThatSpareIsDown` showed that, as a known bug.
-- Voters that had all lost their disks went on from a depot's copy within a second. If that lacked a table or a replacement, the fleet gave final answers without it, and [a backup could no longer bring it back](d9-backups-failed-when-they-were-needed.md). Three volumes that were not mounted yet would do.
+- Voters that had all lost their disks went on from a depot's copy within a second. If that lacked a table or a replacement, the fleet gave final answers without it, and [a backup could no longer bring it back](bugs/d9-backups-failed-when-they-were-needed.md). Three volumes that were not mounted yet would do.
 
-[Earlier fixes](d1-one-io-error-condemned-a-store.md) each looked for one more trace of the past: a damaged store, a spare, a file in `run/`. Each failed open once that trace was lost too.
+[Earlier fixes](bugs/d1-one-io-error-condemned-a-store.md) each looked for one more trace of the past: a damaged store, a spare, a file in `run/`. Each failed open once that trace was lost too.
 
 ## The decision
 

@@ -20,6 +20,6 @@ And in a fleet on a manual clock, the token that a depot was founded with could 
   The 20 years are a judgment, not a measurement. A close so far ahead still stops a depot whose facts carry the real date, so the founding token is no token for a scanner.
 - *Answer 403 to a close that is too far ahead.* It stays 400, which is what every token gets for the same mistake under a wall clock. A close for ever gets 403, and is audited.
 
-[The earlier entry](x8-a-depot-could-end-itself-and-the-tally-nodes.md) kept the founding token's power because scripts that play traffic ended their input with it. They now pass the admin's token for that one call.
+[The earlier entry](bugs/x8-a-depot-could-end-itself-and-the-tally-nodes.md) kept the founding token's power because scripts that play traffic ended their input with it. They now pass the admin's token for that one call.
 
 **What a scanner still learns.** A fact that is held is acknowledged again after its close, and one that is not gets 409. So a scanner that knows all the other columns of a fact can test a guess at its private value. Retries need that reply.

@@ -25,7 +25,7 @@ Each row is one run. The original fleet is gone, so this shows that its conditio
 | Seed 2000633 timed out | no wrong answer; slow planning | replayed at 1803a769: it passed in 55 s |
 | Seed 2029108 timed out | the same | it passed in 186 s, on six busy cores |
 | `starts` 1101 did not expire in time | not reproduced | one run at 1803a769 passed, at a load of 43 to 52 on 32 cores. The failure was at 191 |
-| `roster-expiry` 1029 | a known stall, still open; no wrong answer | one run at 1803a769 had no finding, but real runs do not replay exactly. `MoveOntoDeadTwinTest` has [the cause](a-move-that-kept-a-dead-twin-did-not-end.md) |
+| `roster-expiry` 1029 | a known stall, still open; no wrong answer | one run at 1803a769 had no finding, but real runs do not replay exactly. `MoveOntoDeadTwinTest` has [the cause](bugs/a-move-that-kept-a-dead-twin-did-not-end.md) |
 | `resume?quotas=` after a write-off | confirmed: false alerts. [Fixed](a-write-off-counts-as-an-expiry.md) | real processes |
 | A static relation named `tick` | confirmed, and worse than thought. Fixed | real processes: with two columns it caused no 422. A program that gave three answers gave none when it was deployed again, since it read the empty table. The schema now refuses that addition. One that has such a relation keeps it |
 | `up --host` for two hosts in one directory | likely; a stop, and no wrong answer. Not fixed | only read: `MoveFiles.isAnotherHost` goes by the last `up --host`, so a moved node of the other host takes itself for the old machine |

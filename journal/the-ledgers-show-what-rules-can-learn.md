@@ -5,7 +5,7 @@ Two statements about blinded values were too low. Both were found by a model's r
 ## Rules spelled values out while the ledger said 0
 
 `o(t, i) :- scan{parcel: p, at: t}, i = range(0, 16), substr(p, i, 1) = "7"` discloses no token, and ten such rules give every parcel number.
-[A cap refuses that](x6-protected-values-were-read-by-guessing.md), but a fleet begins with no cap.
+[A cap refuses that](bugs/x6-protected-values-were-read-by-guessing.md), but a fleet begins with no cap.
 
 | option | why not |
 | --- | --- |
@@ -26,7 +26,7 @@ A program from an earlier build has no account. `residency` shows it for as long
 ## A recursion outlasted `offsite`
 
 `trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d` drops each row a day after its latest scan, and keeps the time `f` of the first for ever.
-[An earlier entry](m2-lesser-broken-promises.md) left that open, because a refusal had to tell it from a bounded trip, and must not stop a deployed program.
+[An earlier entry](bugs/m2-lesser-broken-promises.md) left that open, because a refusal had to tell it from a bounded trip, and must not stop a deployed program.
 
 Refusing every recursion over such a stream would also refuse nested containers, whose depth has no bound but whose time has.
 Adding the longest span of a derivation to the stay would refuse a trip that is bounded by the limit itself, since the two never add up.

@@ -1,7 +1,7 @@
 # Versions divide the facts, not the answers
 
 **The problem.** A version owned the rows that became *final* in its time. That moment depends on the rules. When a window went from 24 h to 12 h at `T`, a parcel last seen 18 h before `T`
-was final after `T` by the old rules and before `T` by the new ones. [The hand-over](w3-a-shorter-window-lost-alerts.md) gave such a row only if both versions derived the very same one.
+was final after `T` by the old rules and before `T` by the new ones. [The hand-over](bugs/w3-a-shorter-window-lost-alerts.md) gave such a row only if both versions derived the very same one.
 So an alert that showed its deadline was lost: 12 of 29 parcels on a real fleet, with no fault and no warning, and `worst_depot` skipped 12 of 29 hours. The checkers compared whole rows, and could not see it.
 
 **The decision.** A change divides each output at a clock `C` ≤ `T`. A version gives the derivations with a positive fact in its stretch of clocks, and runs until it has decided them.

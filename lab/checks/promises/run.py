@@ -41,7 +41,7 @@ def arguments():
     parser.add_argument("--judge", type=Path, action="append", metavar="RECORD", help="runs nothing, and judges a record that was kept")
     # Shows that the checks can fail. It is off because it tests the checker and not the product.
     # Turn it on after changing a check. Its runs are in
-    # journal/checks-from-outside-a-second-time.md; it has no other gain to measure.
+    # journal/bugs/checks-from-outside-a-second-time.md; it has no other gain to measure.
     parser.add_argument("--selftest", action="store_true", help="forges the records of short runs in many ways, each of which must be caught")
     return parser.parse_args()
 

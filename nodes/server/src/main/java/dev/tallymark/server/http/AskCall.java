@@ -42,7 +42,7 @@ final class AskCall {
     // With `schema_of`, the text means what it does in that running program. It is off because an
     // ordinary question should see the newest columns. Turn it on to compare a running program with
     // its replacement. The gain was not measured. See
-    // journal/compare-missed-what-an-added-column-changes.md.
+    // journal/bugs/compare-missed-what-an-added-column-changes.md.
     Optional<String> schemaOf = exchange.query("schema_of");
     boolean verbose = exchange.query("progress").filter("true"::equals).isPresent();
     bodies.whole(

@@ -43,7 +43,7 @@ record ClockCalls(
     // With `confirm`, the schema is known to be the newest. It is off because the call then fails
     // while the depot cannot reach the catalog. Turn it on before leaving out a column that the
     // schema seems to lack. The gain was not measured. See
-    // journal/d4-ingest-dropped-a-new-column.md.
+    // journal/bugs/d4-ingest-dropped-a-new-column.md.
     if (exchange.query("confirm").filter("true"::equals).isEmpty()) {
       exchange.reply(200, knownSchema(exchange));
       return;

@@ -136,7 +136,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     // `handover=false` frees a replacement from the rules and facts of the earlier versions. It is
     // not the default because the rows that they still wait on are then never given. Use it if the
     // old rules run away, or if a change gets 422 because of them. The gain was not measured. See
-    // journal/w3-rows-were-given-up-after-eight-versions.md.
+    // journal/bugs/w3-rows-were-given-up-after-eight-versions.md.
     boolean handover = flag(exchange, "handover", true);
     boolean same = source.equals(program.source());
     exchange.conditional().requireTagIfNameIsReused(program);

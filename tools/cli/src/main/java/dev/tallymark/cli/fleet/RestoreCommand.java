@@ -45,7 +45,7 @@ public final class RestoreCommand extends FleetCommand {
   // Brings back a site whose two damaged stores both hide where the log ended. It is off because
   // the last facts may be lost, which needs the operator's consent. Turn it on only when the site
   // has not mended itself and says that every copy is lost. The gain was not measured. See
-  // journal/d8-two-bad-blocks-stopped-a-site.md.
+  // journal/bugs/d8-two-bad-blocks-stopped-a-site.md.
   @Option(
       names = "--from-damaged",
       description =
@@ -57,7 +57,7 @@ public final class RestoreCommand extends FleetCommand {
   // Lets a backup be restored into a node that has a store. It is off because that store may be
   // newer than the backup. Turn it on when docs/runbook.md says so, as for tally nodes that have
   // already run on empty disks. The gain was not measured. See
-  // journal/d9-backups-failed-when-they-were-needed.md.
+  // journal/bugs/d9-backups-failed-when-they-were-needed.md.
   @Option(
       names = "--replace",
       description = "Moves a store that the node has aside. Nothing is deleted.")

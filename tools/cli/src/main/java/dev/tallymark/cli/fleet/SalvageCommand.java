@@ -47,7 +47,7 @@ public final class SalvageCommand extends FleetCommand {
   // Prints the facts that a node has cut off its log. It is off because most of those are of calls
   // that got no reply, and were sent again. Turn it on when a node says that it has set facts
   // aside, after a site has gone on from a backup or a snapshot. The gain was not measured. See
-  // journal/an-old-disk-erased-a-restored-sites-facts.md.
+  // journal/bugs/an-old-disk-erased-a-restored-sites-facts.md.
   @Option(
       names = "--set-aside",
       description = "Prints only the facts that the node gave up for another copy of the log.")

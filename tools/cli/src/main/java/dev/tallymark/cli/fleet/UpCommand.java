@@ -91,7 +91,7 @@ public final class UpCommand extends FleetCommand {
   // Lets an upgrade from version 1 of the store go ahead although a program's first facts have
   // expired. It is off because that program is then suspended, and keeps only its answers. Turn it
   // on if you can add it again with a later start (docs/operating.md). The gain was not measured.
-  // See journal/k10-the-upgrade-from-version-1-guessed-progress.md.
+  // See journal/bugs/k10-the-upgrade-from-version-1-guessed-progress.md.
   @Option(
       names = "--accept-state-loss",
       description = "Upgrades the nodes even if programs whose facts have expired cannot go on.")

@@ -78,7 +78,7 @@ public final class DeployCommand extends RemoteCommand {
   // This frees a replacement from the rules and facts of the earlier versions. It is off because
   // the rows that they still wait on are then never given. Turn it on if the old rules run away, or
   // if a change gets 422 because of them. The gain was not measured. See
-  // journal/w3-rows-were-given-up-after-eight-versions.md.
+  // journal/bugs/w3-rows-were-given-up-after-eight-versions.md.
   @Option(
       names = "--no-handover",
       description =

@@ -18,7 +18,7 @@ A replaced version had all its later answers disclosed until the closes passed i
 They now go by the newest catalog (`OldVersionDisclosesTest` and its mutant).
 
 Two programs whose rules mix tokens with constants or open values had no more disclosed by `why` than it showed (`WhyDisclosesTest`). The cases under "Cost" were not provoked, and have no test.
-They disclose only to the person who asks, on that person's account, as [security.md](../docs/security.md) allows.
+They disclose only to the person who asks, on that person's account, as [security.md](../../docs/security.md) allows.
 
 ## A twin that had not heard of the replacement
 

@@ -4,7 +4,7 @@
 
 **Found by** someone who is not on record. The cause was found by reading.
 
-**Cause.** Both members of half of the open sites must [witness a replacement](a-version-ends-behind-a-fence.md), and a build of version 2 of the formats knows no such message.
+**Cause.** Both members of half of the open sites must [witness a replacement](../a-version-ends-behind-a-fence.md), and a build of version 2 of the formats knows no such message.
 
 **Fix.** If the older nodes alone leave too few sites, the reply names them and says that the upgrade must go on. The refusal itself is right: without those witnesses, a tally node on an old disk could give the answers of the replaced rules.
 

@@ -20,4 +20,4 @@ The last follows from keeping tokens in the catalog. Timing, old digests and sta
 No lawful plan was refused: 6,846 outlines that commit 08e68a77 compiled and 5,762 of this build, from the examples and about 1,400 random programs each, most of them blinded, with each `local_work`, a `start` and a `since`.
 A check took 0.2 ms on average and 22 ms at most. Handovers, grown schemas and probes were tried only by the simulator's seeds and scripted tests, where the depots run the same check.
 
-The token that a hostile tally node can issue has no test, since a depot cannot tell it from a lawful one: both are the same change to the catalog. [security.md](../docs/security.md) says that tally nodes are trusted.
+The token that a hostile tally node can issue has no test, since a depot cannot tell it from a lawful one: both are the same change to the catalog. [security.md](../../docs/security.md) says that tally nodes are trusted.

@@ -14,7 +14,7 @@
 
 1. The twin remembers that it has been whole, and any checkpoint that begins later counts. That is what happened already if no change came. It remembers only once a quorum has confirmed its node's catalog, since an emptied node catches up at once with a catalog that has no programs.
 2. Questions do not end a lane's idleness. After the lane's first program, the twin saves as soon as it has caught up.
-3. It waits for the programs that the confirmed catalog had when it began, and treats later ones as [any other twin does](catching-up-does-not-wait-for-first-backfills.md).
+3. It waits for the programs that the confirmed catalog had when it began, and treats later ones as [any other twin does](../catching-up-does-not-wait-for-first-backfills.md).
 
 **Tests.** `SteadyChangesTest`, of which six cases failed before, and a mutant. `moves` with seed 953 then had no finding on real processes.
 

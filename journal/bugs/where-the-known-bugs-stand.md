@@ -77,10 +77,10 @@ Eleven reproductions also ran at 062ae31f with other sizes or delays. Ten held. 
 
 ## Bugs that were found on the way
 
-Each has an entry in [the list of bugs](README.md#bugs). The worst were [five waits that were too short](waits-that-were-too-short.md), which gave wrong answers with no fault,
+Each has an entry in [the list of bugs](../README.md#bugs). The worst were [five waits that were too short](waits-that-were-too-short.md), which gave wrong answers with no fault,
 and [a backup that passed although it lacked streamed facts](a-backup-can-lack-facts-that-streamed.md). Later came [an edited founding file](an-edited-founding-file-gave-false-answers.md), [a passing error that made a node begin a new store](d1-one-io-error-condemned-a-store.md),
 [twins that erased their states](two-twins-erased-their-states-to-copy-each-other.md) and [a question that was done without its answers](q1-a-question-was-done-without-its-answers.md).
-Those are fixed. [The README](../README.md#known-issues) lists the ones that are open.
+Those are fixed. [The README](../../README.md#known-issues) lists the ones that are open.
 
 ## What the testers found
 
@@ -92,7 +92,7 @@ The worst were [an old disk that erased a restored site's facts](an-old-disk-era
 At 2643a939, four new testers did the same, and reported 13 new finds. Eight more then attacked the fixes, and reported 20, of which at least five were caused by a fix. All 33 are fixed, a few only in part, as their entries say.
 The worst were [a command's abandoned try that deleted a later program](an-abandoned-try-undid-a-later-change.md), [depots that closed by the clock over their clients' backlog](a-listed-depot-closed-by-the-clock.md), [a deposed Kafka leader](the-kafka-source-believed-a-deposed-leader.md), [a removal that took a shard's last copy](a-planned-removal-could-take-the-last-copy.md) and [one column's values that passed for another's](a-lost-addition-to-the-schema-lent-its-values.md).
 
-**New testers have found new bugs every time, so more are likely.** These leads were not followed up then, and [their verdicts](the-benchmarks-counts-were-right.md) came later:
+**New testers have found new bugs every time, so more are likely.** These leads were not followed up then, and [their verdicts](../the-benchmarks-counts-were-right.md) came later:
 
 - A spare that holds an expired log from an abandoned time looks warm, and may halt when it is recruited.
 - Facts that are set aside are kept until the newest of their batch expires, so some outlast the retention.

@@ -1,6 +1,6 @@
 # A rebuild after a write-off gives other answers
 
-This was later [decided the other way](a-write-off-counts-as-an-expiry.md).
+This was later [decided the other way](../a-write-off-counts-as-an-expiry.md).
 
 **How it showed.** A window was counted as 3, with no label, and a site was then written off. Later every tally node lost its disk. A new subscriber got 2 for that window, labeled `written_off`, and an alert for a parcel that the lost site had delivered.
 

@@ -13,7 +13,7 @@ A review listed the places where the simulator's checks accepted too much. Each 
 | `Operator` | Any refusal to move a shard or to remove a node | Some version of the catalog since the call must give the reason |
 | `Operator`, `NewVersions` | "Expired", on the node's word, and any reason why a version cannot start | The catalog must show that something has expired. That had hidden a bug: some pairs of accepted rules could not be planned together. No such refusal passes any more |
 | `Simulation` | A program that could not be resumed was removed, and owed nothing | The subscribers of every removed program must have all that their `progress` promised |
-| `Losses` | No close ahead, write-off, or loss of a whole site | [The drills](../docs/simulator.md#what-a-seed-draws) have those. The later drills also lose confirmed changes of the catalog, put all machines of a site back, and demand `progress` beside a silent tally node. Only scripted tests move a node |
+| `Losses` | No close ahead, write-off, or loss of a whole site | [The drills](../../docs/simulator.md#what-a-seed-draws) have those. The later drills also lose confirmed changes of the catalog, put all machines of a site back, and demand `progress` beside a silent tally node. Only scripted tests move a node |
 | `Clerk.mayCheck` | The node's guard looked at only some answers | It was removed with W1, and the guard sees every new answer. It is off once a site has been written off, and there the drills check the same at the subscribers |
 
 **The tests.** Mutants name the checks of repeats, refusals, labels, restored sites, lost changes, old machines, and answers and health during a silence.
@@ -61,6 +61,6 @@ Somebody who had written none of it read the changes above, and those to `checks
 
 ## What the later drills leave out
 
-- Changes are not lost where facts expire or a site is lost, since [the catalog's page](../docs/catalog.md#what-is-not) leaves those to the operator.
+- Changes are not lost where facts expire or a site is lost, since [the catalog's page](../../docs/catalog.md#what-is-not) leaves those to the operator.
 - A site on old machines has its line up. What it takes while it reaches no tally node is the README's first known issue.
 - No tally node is silenced in a fleet with a cap on disclosures, which waits for the catalog's quorum (seed 20021247, with replacements in every seed), or where a shard has one twin.

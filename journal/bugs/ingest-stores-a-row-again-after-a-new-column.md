@@ -15,6 +15,6 @@
 - *Refuse them unless an option names each,* and leave a named column out even once it exists. The same command would then always send the same facts. But every file with a spare column that is sent today would be refused, although nearly all can be sent rightly.
 - *Hold a row back if the depot has it with the default, and say so.* Nothing would be lost in silence. But only an audit shows what a depot has, so each file with such a column would read the whole stream, with its private values.
 
-**What changed.** The warning, the command's help and [its page](../docs/cli.md#sending-facts) say not to send such rows again with that column.
+**What changed.** The warning, the command's help and [its page](../../docs/cli.md#sending-facts) say not to send such rows again with that column.
 
 **Test.** `IngestTest.aRowIsStoredOnceThoughAColumnThatWasLeftOutHasBeenAdded`, marked `@KnownBug`.

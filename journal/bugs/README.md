@@ -1,0 +1,196 @@
+# Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+
+- [`export` ended at a node that was behind](export-ended-at-a-node-that-was-behind.md): a node's last page passed for the end of the answers.
+- [Four fleet commands reported what they had not done](four-faults-of-the-fleet-commands.md): a restore went to the wrong disk, among others.
+- [`ingest` stores a row again once a column is added](ingest-stores-a-row-again-after-a-new-column.md)
+- [A batch that got 413 was never split](a-batch-that-got-413-was-never-split.md)
+- [W1: the plans of an earlier build kept its faults](w1-old-plans-kept-their-faults.md)
+- [W3: a shorter window lost alerts](w3-a-shorter-window-lost-alerts.md)
+- [W3: rows were given up after eight versions](w3-rows-were-given-up-after-eight-versions.md)
+- [W3: a start after a shorter table lost alerts](w3-a-start-after-a-shorter-table-lost-alerts.md)
+- [Many tables barred a reader with a start](many-tables-barred-a-reader-with-a-start.md)
+- [Rows from before a start came again after two tables](rows-from-before-a-start-came-again-after-two-tables.md)
+- [Rows from before a start came after a new text](rows-from-before-a-start-came-after-a-new-text.md)
+- [A fixed window was refused just after a table](a-fixed-window-was-refused-just-after-a-table.md)
+- [A founding table that was an output handed nothing over](a-founding-table-that-was-an-output-handed-nothing-over.md)
+- [The simulator excused rows for tables that a program does not read](the-simulator-excused-rows-for-unread-tables.md)
+- [A question skipped answers after a table](a-question-skipped-answers-after-a-table.md)
+- [A row with no time barred every new table](a-row-with-no-time-barred-every-new-table.md)
+- [Replacing a runaway did not cure it](replacing-a-runaway-did-not-cure-it.md)
+- [Blinded programs could not be planned again](blinded-programs-could-not-be-planned-again.md)
+- [`why` ruled a row out while its probe waited](why-ruled-a-row-out-while-its-probe-waited.md)
+- [W11: the order of arrival showed around a replacement](w11-order-showed-around-a-replacement.md)
+- [The Kafka source closed while Kafka took no records](the-kafka-source-closed-while-kafka-took-no-records.md)
+- [The Kafka source used another fleet's offsets](the-kafka-source-used-another-fleets-offsets.md)
+- [The Kafka source passed what a restored depot lacked](the-kafka-source-passed-what-a-restored-depot-lacked.md)
+- [A try that had been given up undid a later change](an-abandoned-try-undid-a-later-change.md)
+- [The clock took a depot from its Kafka source](the-clock-took-a-depot-from-its-kafka-source.md)
+- [The Kafka source passed records that compaction had deleted](the-kafka-source-passed-compacted-records.md)
+- [The PostgreSQL sink advanced the table of a deleted program](the-postgresql-sink-advanced-a-dead-table.md)
+- [A new sink skipped answers that expired while it ran](a-new-sink-skipped-answers-that-expired.md)
+- [A filter took NaN for the largest number](a-filter-took-nan-for-large.md)
+- [W16: `why` and `held` guessed](w16-why-and-held-guessed.md)
+- [K25: a resumed subscriber can get a repeat (fixed in part)](k25-a-resumed-subscriber-can-get-a-repeat.md)
+- [N15: A rolling upgrade stopped at its first node, and one plan stopped a lane](n15-a-rolling-upgrade-stopped-at-its-first-node.md)
+- [N15: old nodes were sent what they cannot read](n15-old-nodes-were-sent-what-they-cannot-read.md): such changes wait for the upgrade, and a node that slept gets no news of them.
+- [N15: a node that had joined could lend a twin to an old build](n15-a-node-that-had-joined-lent-a-twin-to-an-old-build.md): the request itself now shows the build.
+- [A table held its readers back while they were planned](a-table-held-its-readers-back.md): the fence stands for 5 s of planning.
+- [K10: The upgrade from version 1 guessed how far answers had come](k10-the-upgrade-from-version-1-guessed-progress.md)
+- [D10: The old machine of a moved node took its name over](d10-a-moved-nodes-old-machine-returned.md)
+- [D9: Backups failed when they were needed](d9-backups-failed-when-they-were-needed.md)
+- [D8: One bad block at each member stopped a site for good](d8-two-bad-blocks-stopped-a-site.md)
+- [An old disk erased the facts of a site that had been restored](an-old-disk-erased-a-restored-sites-facts.md)
+- [A resumed history load left a new column out](a-resumed-history-load-left-a-new-column-out.md)
+- [A depot took twice its deadline](a-depot-took-twice-its-deadline.md)
+- [A depot that the catalog had lost never had its log registered again](a-lost-depots-log-was-not-registered-again.md)
+- [A step went on before its verdict was written](a-step-went-on-before-its-verdict-was-written.md)
+- [D7: A restored site acknowledged facts that broke its closes](d7-a-restored-site-acknowledged-facts.md)
+- [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
+- [M3: suspicions about the language, the engine and long lives](m3-meaning.md)
+- [Waits that were too short](waits-that-were-too-short.md)
+- [Blinding shortened a wait](blinding-shortened-a-wait.md)
+- [A guard halted old depots](a-guard-halted-old-depots.md)
+- [B7: waits that a rule does not need](b7-two-waits-that-a-rule-does-not-need.md)
+- [A start lost rows that wait for nobody](a-start-lost-rows-that-wait-for-nobody.md)
+- [A9: `waiting` missed a depot, or names one too many](a9-waiting-missed-a-depot.md)
+- [`why` was refused for some rules with ticks](why-was-refused-around-ticks.md)
+- [A small program was too costly to plan again](a-small-program-was-too-costly-to-plan-again.md)
+- [Each start of a tally node planned costly runs again](each-start-planned-costly-runs-again.md)
+- [K37: a count was forgotten, and `explain` accepted too much](k37-a-count-was-forgotten.md)
+- [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
+- [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
+- [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)
+- [D11: `salvage` reported success for output that it could not write](d11-salvage-hid-a-full-disk.md)
+- [M1: A power cut erased lines of the audit log](m1-a-power-cut-erased-the-audit-log.md)
+- [N10: After a power cut soon after `up`, no node started](n10-a-power-cut-after-up-emptied-the-runtime.md)
+- [N9: A disk that hung stopped its depot beside an idle spare](n9-a-hung-disk-looked-healthy.md)
+- [D2: Damage in a write-ahead log passed for a torn end](d2-damage-passed-for-a-torn-end.md)
+- [N16: a depot forgot to go on after a costly entry](n16-a-depot-forgot-to-go-on.md)
+- [N17: one silent depot and one deploy stopped running programs](n17-a-silent-depot-stopped-running-programs.md)
+- [N7: facts that expired during a backfill stopped a lane](n7-expiry-during-a-backfill-stopped-a-lane.md)
+- [N18: work began again sooner than it could finish](n18-work-began-again-too-soon.md)
+- [N12: `may_switch_off` was true before the twins had saved the close](n12-may-switch-off-came-too-soon.md)
+- [D6: one scanner's wrong year expired the facts of another depot](d6-one-wrong-year-expired-the-facts-of-others.md)
+- [N6: one wrong or early time was believed by the whole fleet](n6-one-wrong-time-was-believed.md)
+- [N13: a new depot never closed, or was never admitted](n13-a-new-depot-never-closed-or-joined.md)
+- [N5: the snapshot before expiry ended a depot's owner](n5-a-snapshot-ended-a-depot.md)
+- [D1: One passing I/O error condemned an intact store](d1-one-io-error-condemned-a-store.md)
+- [W18: a full watch missed the later rows of some keys](w18-a-full-watch-missed-later-rows.md): one Bloom filter was asked, and two had to agree.
+- [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
+- [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
+- [W13: answers were delivered before they were synced](w13-answers-were-delivered-before-their-sync.md): a power cut could take back an answer, and the close behind it.
+- [A write-off chose the twin that had less](a-write-off-chose-the-twin-that-had-less.md): long after it had gone back to a kept checkpoint.
+- [The catalog waited for no site once the founding ones were written off](the-catalog-waited-for-no-site.md)
+- [A planned removal could take a shard's last copy](a-planned-removal-could-take-the-last-copy.md)
+- [An upgrade was reported as silent depots](an-upgrade-was-reported-as-silent-depots.md)
+- [A change of priority stopped a program for a holiday](a-change-of-priority-stopped-a-program-for-a-holiday.md): four ways of ending the run that was answering.
+- [Steady changes kept a twin from being whole](steady-changes-kept-a-twin-from-being-whole.md): and so a shard's move did not end.
+- [W12: a write-off changed what subscribers had had](w12-a-write-off-changed-the-past.md): only the twins' states were reconciled, and not the answer logs.
+- [N14: a fence outlived the catalog's quorum](n14-a-fence-outlived-the-quorum.md): mended unless the change itself is in doubt.
+- [N6: an answer of the far future put off every change](n6-a-future-scan-put-off-every-change.md): the fleet chose its time in silence.
+- [N12: a new table stopped its readers while a depot was off](n12-a-new-version-waited-for-a-depot-that-was-off.md): a look-back was checked against the retention alone.
+- [A change of priority left the answering version in its old lane](a-change-of-priority-left-a-version-behind.md): only the newest run was moved.
+- [K28 and K29: two limits that stay, and one that went](k28-k29-limits-that-stay.md): each of the two would need facts that are gone, or would take an answer back.
+- [K36: trials and descriptions were not of what runs](k36-trials-and-descriptions-were-not-of-what-runs.md): each compiled the bare source.
+- [V4: a call that was cut short did not say so](v4-a-call-cut-short-did-not-say-so.md): its 503 now says that it may have taken effect.
+- [P2: a stale node described programs](p2-a-stale-node-described-programs.md): only answers are served without a quorum.
+- [P2: evidence outlived its program](p2-evidence-outlived-its-program.md): a lookup first reads the catalog.
+- [P2: a cut-off node served the earlier program of a name](p2-a-name-passed-to-another-program.md): a name is used again only once enough nodes know that it was given up.
+- [W9, K27: holidays and stalled programs held changes up](w9-holidays-and-stalled-programs-held-changes-up.md): a depot's promise stands in for its reply.
+- [M3: Suspicions about versions, tables and promises](m3-versions.md)
+- [W10: a node on an old disk gave the answers of replaced rules](w10-an-old-disk-gave-replaced-rules.md): with no quorum it trusted its own copy of the catalog.
+- [W9: a change began behind a subscriber](w9-a-change-began-behind-a-subscriber.md): one node vouched for what another had delivered and forgotten.
+- [W5: answers came from a table that was not in force](w5-answers-of-a-table-that-was-not-in-force.md): an answer with no stamp belonged to any time, and only deployed readers guarded the past.
+- [N3: a table with an added column suspended the relation's older readers](n3-a-wider-table-suspended-its-readers.md): rows were cut to size only for plans of a later schema.
+- [X3: A stranger ended a tally node through the console](x3-a-stranger-ended-a-node-through-the-console.md)
+- [N1: A node refused its own cursors and seal ids](n1-a-node-refused-its-own-cursor.md)
+- [D3: A history load skipped rows, and closed their time](d3-a-history-load-skipped-rows.md)
+- [D4: `ingest` stored a default in place of a value](d4-ingest-dropped-a-new-column.md)
+- [D5: The Kafka source skipped records after a power cut](d5-the-source-skipped-records-after-a-power-cut.md)
+- [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
+- [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
+- [`programs compare` missed what an added column changes](compare-missed-what-an-added-column-changes.md)
+- [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
+- [W17: A byte order mark changed a table's first row](w17-a-byte-order-mark-changed-a-tables-first-row.md)
+- [An edited or missing founding file gave false answers](an-edited-founding-file-gave-false-answers.md)
+- [The catalog waited for nodes that had been removed](the-catalog-waited-for-removed-founders.md)
+- [A depot that the catalog had lost halted](a-depot-that-the-catalog-had-lost-halted.md)
+- [X2, X4: long symbols and unread audits ended a small depot](x2-long-symbols-ended-a-small-depot.md)
+- [N4: long defaults ended a tally node](n4-long-defaults-ended-a-tally-node.md)
+- [Variants that were tried from outside](variants-tried-from-outside.md)
+- [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
+- [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)
+- [X1: an empty program froze the catalog](x1-an-empty-program-froze-the-catalog.md)
+- [W14: voters did not wait for a tally node that had joined later](w14-a-joined-node-was-not-waited-for.md)
+- [D13: changes were confirmed and not made](d13-changes-were-confirmed-and-not-made.md)
+- [N4: a change of the catalog was larger than a message](n4-a-change-larger-than-a-message.md)
+- [D14: answers could not be derived again after 64 versions](d14-old-versions-were-forgotten.md)
+- [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
+- [M2: lesser promises that are still broken](m2-lesser-broken-promises.md): none is fixed, and most have a test that is expected to fail.
+- [M4: what the simulator let through](m4-the-simulators-excuses.md)
+- [The simulator's campaigns after the fixes](simulator-campaigns-after-the-fixes.md)
+- [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
+- [An answer that needed no close waited for one](a-streamed-answer-waited-for-its-tick.md)
+- [A replacement waited for the rest of a log that was written off](a-replacement-waited-for-a-lost-log.md)
+- [A replacement waited for closes that a newcomer had never made](a-replacement-waited-for-a-newcomers-closes.md)
+- [A backup can lack facts that streamed ahead of their seal](a-backup-can-lack-facts-that-streamed.md)
+- [Voters on old disks waited for a node that had been removed](old-voters-waited-for-a-removed-node.md)
+- [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
+- [W7: a constant relation that recursed through a negation was derived late](w7-a-constant-cycle-was-derived-late.md): needs asked it for their depots while it was empty.
+- [X2: one wide row ended depots and twins](x2-one-wide-row-ended-nodes.md): a symbol is one word in an engine, and was written out in full for each column.
+- [N4: a message that did not fit a frame halted its sender](n4-messages-that-did-not-fit.md): defaults and held rows were not measured.
+- [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
+- [N5: two large bodies ended both members of a small depot](n5-two-large-bodies.md): each member counted its own bodies, but not their copies or its peer's.
+- [N2: a crowded lane waited for the wrong depot](n2-the-slowest-depot-was-made-to-wait.md): depots are now paced by the streams that a program reads.
+- [A wait with no value hid the other waits of its rule](a-wait-with-no-value-hid-others.md): a division by zero in one window made a whole need empty.
+- [N5: the answers of one close filled both twins](n5-one-close-filled-the-heap-with-answers.md): held answers lie in pages, and count against the quota.
+- [N8: ordinary programs were suspended, or stayed so](n8-ordinary-programs-were-suspended.md): four causes: filters, savings, lone suspensions and copied progress.
+- [A removal and a write-off waited for each other](a-removal-and-a-write-off-waited-for-each-other.md): a lost node can now be removed in the middle of a move.
+- [A rebuild after a write-off gives other answers](a-rebuild-after-a-write-off-gives-other-answers.md): open. No disk is left that has the earlier ones.
+- [A backup from after a close ahead was taken for an old copy](a-backup-after-a-close-ahead-was-an-old-copy.md): a depot that rests leaves its log as it is, and the catalog keeps what it must write.
+- [N8: twins that kept a checkpoint saved no other](n8-twins-that-kept-a-checkpoint-saved-no-other.md): they now keep a copy of it, and go back to that one at a time.
+- [N19: state was counted at a fraction of its heap](n19-state-was-weighed-too-lightly.md): indexes of hot keys, needs, and runs of waiting rows.
+- [N19: rules and emptied tables ended depots](n19-rules-and-empty-tables-ended-depots.md): small arrays, compiled rules, guards and restored state.
+- [P8: one wide batch got programs suspended that keep nothing](p8-a-wide-batch-suspended-its-readers.md): they take turns at it, and give its room back.
+- [X5: answers and the audit log filled disks](x5-answers-filled-every-disk.md): nothing looked at the free space.
+- [X6: protected values were read by guessing](x6-protected-values-were-read-by-guessing.md): guesses were bounded for one program only, and a cap saw only whole values.
+- [X7: `why` used up the critical program's cap](x7-why-used-up-a-programs-cap.md): a question was charged to the program that it was about.
+- [X8: a scanner could end its depot, and a depot could halt tally nodes](x8-a-depot-could-end-itself-and-the-tally-nodes.md): a close for ever needed no more than any close, and a peer's lie broke an invariant.
+- [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
+- [M3: Smaller faults of the commands and connectors](m3-smaller-faults-at-the-edges.md)
+- [M3: Smaller points about disks and backups](m3-durability.md)
+- [M3: Smaller faults in security](m3-smaller-faults-in-security.md)
+- [K32: strangers could close a scanner's new connections](k32-strangers-closed-scanners-connections.md): fixed for idle strangers, and not for a flood.
+- [K33: `why` disclosed more than it showed](k33-why-disclosed-more-than-it-showed.md): its probes now keep their tokens.
+- [K34: depots ran a forged plan](k34-depots-ran-a-forged-plan.md): each now checks it by its own schema.
+- [K35: `waiting` named no depot while disclosure was stuck](k35-waiting-named-nobody-for-a-disclosure.md)
+- [K38: a tally node that was cut off looked healthy](k38-a-cut-off-tally-node-looked-healthy.md)
+- [A finished `ingest --history` could not be run again](a-finished-history-could-not-be-run-again.md)
+- [K17: plans were outside every quota of memory](k17-plans-outside-every-quota.md): the catalog counted them compressed. Partly fixed.
+- [What the fixes cost in speed](what-the-fixes-cost.md)
+- [The checks from outside, after the fixes](promise-check-after-the-fixes.md)
+- [The checks from outside, a second time](checks-from-outside-a-second-time.md)
+- [The checks from outside, a third time](checks-from-outside-a-third-time.md): what the promise check had let pass, and writers that race closes.
+- [The checks from outside, a fourth time](checks-from-outside-a-fourth-time.md): tables before a start, and columns that need not leave a depot.
+- [The long checks at the end of the round](long-checks-at-the-end-of-the-round.md): power cuts, the differential comparison and 20 scenarios, on a new seed.
+- [Q1: a question was done without its answers](q1-a-question-was-done-without-its-answers.md): a stream that a depot's log does not mention is closed as far as its others.
+- [Q1: a question was empty while a depot joined](q1-a-question-was-empty-while-a-depot-joined.md)
+- [Where the known bugs stand](where-the-known-bugs-stand.md)
+- [A subscriber that changed nodes often never got through a burst](a-restless-subscriber-never-got-through.md)
+- [R2: a new fleet refused programs for facts that it had never had](r2-a-new-fleet-refused-programs-for-expired-facts.md)
+- [K27: a twin refused a receiver for ever](k27-a-twin-refused-a-receiver-for-ever.md)
+- [Two twins erased their states to copy each other](two-twins-erased-their-states-to-copy-each-other.md)
+- [A lost addition to the schema lent its values to the next one](a-lost-addition-to-the-schema-lent-its-values.md)
+- [A depot that its clients close began to close by the clock](a-listed-depot-closed-by-the-clock.md)
+- [With TLS, one clock that was years wrong stopped a site](a-clock-that-went-back-stopped-a-site-with-tls.md)
+- [`why` derived a row that a lost fact had refuted](why-derived-a-row-that-a-lost-fact-had-refuted.md)
+- [The Kafka source believed a leader that had been deposed](the-kafka-source-believed-a-deposed-leader.md)
+- [A stand-in put both twins of a shard on one machine](a-stand-in-put-both-twins-on-one-machine.md)
+- [A move that kept a dead twin did not end (open)](a-move-that-kept-a-dead-twin-did-not-end.md)
+- [K33: a new disk served without the ledger](k33-a-new-disk-served-without-the-ledger.md)
+- [K30: a capped program held up its twin's checkpoint](k30-a-capped-program-held-up-checkpoints.md)
+- [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
+- [M3: the suspicions about recovery and load](m3-recovery-and-load.md)
+- [M3: the suspicions about a fleet's size and age](m3-node-size.md)
