@@ -1,7 +1,7 @@
 # Permits, ancestry and ETags stay as they are, after fault tests from outside
 
 Eight mechanisms had just been replaced. A model that wrote none of them listed their promises, and tried those on real processes, over loopback.
-It found no wrong answer, and no lost fact or change. It found one new wait for an operator, and three faults of the promise check.
+It found no wrong answer, and no lost fact or change. It found one new wait for an operator, three faults of the promise check, and one list of versions on which the product and the check disagree.
 The fleets shared seven cores, and the machine's load was mostly 75 to 190. So these runs say nothing about deadlines.
 
 ## What is promised
@@ -25,6 +25,8 @@ The fleets shared seven cores, and the machine's load was mostly 75 to 190. So t
 3. **`silent_site` assumes that no other depot is behind.** It reported that `held` lacked 7 rows (A10), and its three examples were of d002. That depot's Kafka source had just been killed. It had closed through 46500 and its held rows ended at 47251, while the examples were at 55001 and later.
    `waiting` named d002 too. So those scans were most likely still in Kafka; the record does not say when the depot got them. The check is unchanged.
 4. **The search for blinded values misreads a name that spans two blocks of a store's log.** It reported the value `GHOST` at a tally node (S2). That text ended at a multiple of 32,768 bytes, and `360` followed the next block's header. `why` had been asked about `GHOST360`, which allows it there. The check is unchanged.
+5. **A table that begins before a program's `start` can list later rules from its own time.** `region_sizes` was replaced at 3000, its start, and a table then began at 2251. Version 3 is listed from 2251 with the replacement's rules, where the judge expects those listed as in force at 2251 (V5).
+   The replacement stayed in force, and no answer was flagged. Whether the list or the judge should change is open, and both are unchanged.
 
 ## Runs of the promise check
 
@@ -45,6 +47,8 @@ The table has the verdicts of the [new judge](versions-are-judged-by-the-facts-o
 | `write-off` | 8106 | 24 | 45,003 | 0 | held |
 | `no-handover` | 8106 | 16 | 64,457 | 6 | held |
 | `retention` | 8106 | 20 | 62,039 | 12 | held |
+| `moves`, with the check fixed, on c33ac333 | 8101 | 16 | 160,051 | 38 | **V5 flagged** (5) |
+| `versions`, on the product of 97a43e88 | 8108 | 23 | 112,072 | 7 | held |
 
 ## Short trials
 
