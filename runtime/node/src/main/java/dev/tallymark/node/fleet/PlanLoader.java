@@ -78,9 +78,13 @@ final class PlanLoader {
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    return compile(
-            program.startPoint(),
-            new ProgramWaits(RangeEnds.AT_LAST_VALUE_AS_BEFORE, MinWaits.FOR_FIRST_FACT))
+    return storedPlanWith(
+        new ProgramWaits(RangeEnds.AT_LAST_VALUE_AS_BEFORE, MinWaits.FOR_FIRST_FACT));
+  }
+
+  /** The whole of the stored plan, if this build makes just that with these waits. */
+  Optional<StoredPlan> storedPlanWith(ProgramWaits waits) {
+    return compile(program.startPoint(), waits)
         .value()
         .map(CompiledProgram::plan)
         .filter(this::isStored);

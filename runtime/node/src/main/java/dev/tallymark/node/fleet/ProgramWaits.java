@@ -25,10 +25,14 @@ public record ProgramWaits(RangeEnds ends, MinWaits minima) {
       new ProgramWaits(RangeEnds.AT_LAST_VALUE, MinWaits.FOR_FIRST_FACT);
 
   public static ProgramWaits of(Deployment program, Genesis genesis) {
-    boolean forBound = program.runs().anyMatch(run -> mayWaitForBound(run, genesis));
-    return new ProgramWaits(
-        ProgramRangeEnds.of(program, genesis),
-        forBound ? MinWaits.FOR_BOUND : MinWaits.FOR_FIRST_FACT);
+    var sooner = new ProgramWaits(ProgramRangeEnds.of(program, genesis), MinWaits.FOR_FIRST_FACT);
+    // A catalog that was salvaged from the depots has only digests, so such a run is planned again.
+    boolean forBound =
+        program
+            .runs()
+            .filter(run -> mayWaitForBound(run, genesis))
+            .anyMatch(run -> new PlanLoader(run, genesis).storedPlanWith(sooner).isEmpty());
+    return forBound ? new ProgramWaits(sooner.ends, MinWaits.FOR_BOUND) : sooner;
   }
 
   public static ProgramWaits current() {
