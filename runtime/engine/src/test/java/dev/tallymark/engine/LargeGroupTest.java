@@ -1,7 +1,6 @@
 package dev.tallymark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,7 @@ class LargeGroupTest {
       rig.scan(route + " x", "d0", 1);
     }
 
-    assertThatCode(() -> rig.finish(8_000)).doesNotThrowAnyException();
+    assertThat(rig.finish(8_000)).as("turns, of one search each").isGreaterThanOrEqualTo(200);
     assertThat(rig.sent).hasSize(20_200);
   }
 }
