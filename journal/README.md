@@ -205,7 +205,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.
 
 ## One mechanism for each family of faults
-- [A bounded `min` waits for the fact that it found](a-bounded-min-waits-for-the-fact-that-it-found.md)
+- [A bounded `min` still waits for its bound: the rewrite was withdrawn](a-bounded-min-waits-for-the-fact-that-it-found.md)
 - [A change names the state that it means](a-change-names-the-state-that-it-means.md)
 - [A container's scan is a sighting of its contents](a-containers-scan-is-a-sighting-of-its-contents.md)
 - [A copy of a depot's log wins only by ancestry](a-copy-of-the-log-wins-only-by-ancestry.md)
@@ -234,3 +234,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The upgrade to formats 4 stops the fleet, and recorded fleets guard the stores](the-upgrade-to-formats-4-stops-the-fleet.md)
 - [Versions are judged by the facts of each derivation](versions-are-judged-by-the-facts-of-each-derivation.md)
 - [Versions divide the facts, not the answers](versions-divide-the-facts-not-the-answers.md)
+- [The modules lie in five groups, and the test suites run side by side](the-modules-lie-in-five-groups.md)

@@ -48,24 +48,6 @@ public final class Analyzer {
   }
 
   public static Result<Analysis> analyze(Program program) {
-    Result<Analysis> plain = analyzeWithBounds(program);
-    if (plain.value().isEmpty() || MinWaits.current() == MinWaits.FOR_BOUND) {
-      return plain;
-    }
-    var minima = new BoundedMinima(plain.orElseThrow());
-    Result<Analysis> sooner =
-        minima.chosen().isEmpty() ? plain : new Analyzer(minima.rewritten()).run(true);
-    return sooner.value().isPresent() ? sooner : plain;
-  }
-
-  /** Those whose wait depends on {@link MinWaits}. */
-  public static Result<Set<Literal.Aggregate>> minimaThatSettleSooner(Program program) {
-    return analyzeWithBounds(program)
-        .then(plain -> Result.of(new BoundedMinima(plain).chosen(), List.of()));
-  }
-
-  /** Each minimum that has a bound waits for it. */
-  private static Result<Analysis> analyzeWithBounds(Program program) {
     Result<Analysis> result = analyzeOrRewrite(program);
     if (result.value().isPresent() || !RangeEnds.matterTo(program)) {
       return result;

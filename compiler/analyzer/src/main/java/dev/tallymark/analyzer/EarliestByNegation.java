@@ -43,7 +43,7 @@ final class EarliestByNegation {
             program.directives());
   }
 
-  static Rule rewrite(Rule rule, Set<? extends Literal> unsettled) {
+  private static Rule rewrite(Rule rule, Set<Literal> unsettled) {
     var body = new ArrayList<Literal>();
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Aggregate least && unsettled.contains(least)) {
@@ -69,7 +69,7 @@ final class EarliestByNegation {
     return member;
   }
 
-  static Literal.Negation noneLess(Literal.Aggregate least) {
+  private static Literal noneLess(Literal.Aggregate least) {
     var outer = new ArrayList<>(least.outer());
     outer.add(least.result());
     var body = new ArrayList<>(least.body());

@@ -42,7 +42,26 @@ class NeedlessWaitsTest {
         .containsExactly(List.of("lost"));
   }
 
-  /** The reason for that wait: no other depot need ever hear of the newcomer. */
+  @Test
+  @KnownBug("before its bound is closed")
+  void aBoundedMinWaitsOnlyForTheFactThatItFound() {
+    Deployment program =
+        fleet.deploy(
+            "found",
+            """
+            .decl found(parcel: symbol, at: time) .output found
+            found(p, m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 30d }.
+            """);
+    fleet.scan("P", "d000", 1, "arrive");
+    fleet.scan("P", "d001", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", program))
+        .as("before its bound is closed")
+        .containsExactly(List.of("P", HOUR));
+  }
+
+  /** Why an excluded depot is awaited: no other depot need ever hear of the newcomer. */
   @Test
   void anExcludedDepotMayLetANewcomerJoinBelowTheClosesOfAllOthers() {
     Deployment program = fleet.deploy("unseen", UNSEEN_ELSEWHERE);

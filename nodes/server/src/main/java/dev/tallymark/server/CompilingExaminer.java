@@ -1,13 +1,12 @@
 package dev.tallymark.server;
 
-import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -32,7 +31,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.ProgramWaits;
+import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
@@ -240,12 +239,12 @@ public final class CompilingExaminer implements Examiner {
       LocalWork localWork,
       FleetProfile fleet,
       Runnable poll) {
-    ProgramWaits waits =
+    RangeEnds ends =
         earlierRun
-            .map(run -> ProgramWaits.of(run, allRevisions))
-            .orElse(ProgramWaits.OF_NEW_PROGRAM);
+            .map(run -> ProgramRangeEnds.of(run, allRevisions))
+            .orElse(RangeEnds.AT_LAST_VALUE);
     Verdict verdict =
-        verdict(waits.during(() -> compile(genesis, source, startPoint, localWork, poll)));
+        verdict(ends.during(() -> compile(genesis, source, startPoint, localWork, poll)));
     if (!deployed && verdict instanceof Accepted planned) {
       verdict = verdict(planned.asNew());
     }
@@ -299,13 +298,7 @@ public final class CompilingExaminer implements Examiner {
   private static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     try {
-      Supplier<Result<Accepted>> passes =
-          () -> acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
-      Result<Accepted> result = passes.get();
-      // Rules that settle a minimum sooner can take more planning, or more rows off site.
-      return result.value().isEmpty() && settlesAMinimumSooner(genesis.schema(), source, poll)
-          ? MinWaits.FOR_BOUND.during(passes)
-          : result;
+      return acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -338,17 +331,6 @@ public final class CompilingExaminer implements Examiner {
     return draft.value().isEmpty()
         ? draft
         : acceptWithin(percentFor(startPoint), genesis, source, startPoint, localWork, poll);
-  }
-
-  private static boolean settlesAMinimumSooner(Schema schema, Source source, Runnable poll) {
-    return MinWaits.current() == MinWaits.FOR_FIRST_FACT
-        && source.text().contains("min")
-        && new CompileBudget(CompileBudget.STEPS / 100 * SMALL_PERCENT, poll)
-            .limit(
-                source, () -> Language.check(schema, source).then(Analyzer::minimaThatSettleSooner))
-            .value()
-            .filter(minima -> !minima.isEmpty())
-            .isPresent();
   }
 
   /** The run of a version is resumed with the budget that its replacement had. */

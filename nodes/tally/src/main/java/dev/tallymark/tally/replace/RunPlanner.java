@@ -11,6 +11,7 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -26,8 +27,8 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.node.fleet.ProgramVersion;
-import dev.tallymark.node.fleet.ProgramWaits;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.TableVersions;
@@ -77,7 +78,7 @@ final class RunPlanner {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
 
-  private record Text(String source, int schemaRevision, ProgramWaits waits) {}
+  private record Text(String source, int schemaRevision, RangeEnds ends) {}
 
   /** {@code reads} are the static relations that its answers depend on. */
   private record Traits(Set<String> reads, List<Relation> outputs, boolean exactStamps) {}
@@ -272,7 +273,7 @@ final class RunPlanner {
 
   /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
   private <T> T asBefore(Deployment program, Supplier<T> passes) {
-    return ProgramWaits.of(program, genesis).during(passes);
+    return ProgramRangeEnds.of(program, genesis).during(passes);
   }
 
   /** Why the program cannot have this next version, if that could give an expired answer again. */
@@ -517,7 +518,7 @@ final class RunPlanner {
   }
 
   private Optional<Traits> traitsOf(ProgramVersion version) {
-    var text = new Text(version.source(), version.schemaRevision(), ProgramWaits.current());
+    var text = new Text(version.source(), version.schemaRevision(), RangeEnds.current());
     if (traits.get(text) instanceof Optional<Traits> known) {
       return known;
     }

@@ -2,6 +2,7 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -9,7 +10,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.ProgramWaits;
+import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
  * Runs the probes for one program on the fleet.
  *
  * @param facts the {@code since} and the static tables that the program sees
- * @param waits makes the probes stamp a row as the program does
+ * @param ends makes the probes stamp a row as the program does
  */
 record Probes(
     Caller caller,
@@ -35,9 +36,9 @@ record Probes(
     Source source,
     StartPoint facts,
     HiddenValues hidden,
-    ProgramWaits waits) {
+    RangeEnds ends) {
   Probes(Caller caller, Deployment program, Source source, StartPoint facts, HiddenValues hidden) {
-    this(caller, program, source, facts, hidden, ProgramWaits.of(program, caller.genesis()));
+    this(caller, program, source, facts, hidden, ProgramRangeEnds.of(program, caller.genesis()));
   }
 
   /**
@@ -49,7 +50,7 @@ record Probes(
 
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
-    return caller.compute(source, () -> Result.of(waits.during(work), List.of()));
+    return caller.compute(source, () -> Result.of(ends.during(work), List.of()));
   }
 
   /**
@@ -62,7 +63,7 @@ record Probes(
         caller.accept(
             source,
             layout ->
-                waits.during(() -> QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))),
+                ends.during(() -> QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))),
         enough);
   }
 
@@ -72,7 +73,7 @@ record Probes(
         caller.accept(
             source,
             layout ->
-                waits.during(
+                ends.during(
                     () -> QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough))),
         enough);
   }

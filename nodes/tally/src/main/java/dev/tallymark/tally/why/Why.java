@@ -271,7 +271,7 @@ public final class Why {
   private RunScope scopeOf(Timeline.Period period) {
     var divider = new VersionDivider(caller.genesis(), fleet.revisions(), covered.firstFact());
     try {
-      return probes.waits().during(() -> divider.scopeOf(period, version.from(), List.of()));
+      return probes.ends().during(() -> divider.scopeOf(period, version.from(), List.of()));
     } catch (VersionDivider.Refused refused) {
       throw new QuestionFailed(
           QuestionFailed.Kind.REFUSED,

@@ -1,7 +1,6 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.MinWaits;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
@@ -78,13 +77,7 @@ final class PlanLoader {
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
   Optional<StoredPlan> storedPlanByLastValues() {
-    return storedPlanWith(
-        new ProgramWaits(RangeEnds.AT_LAST_VALUE_AS_BEFORE, MinWaits.FOR_FIRST_FACT));
-  }
-
-  /** The whole of the stored plan, if this build makes just that with these waits. */
-  Optional<StoredPlan> storedPlanWith(ProgramWaits waits) {
-    return compile(program.startPoint(), waits)
+    return compile(program.startPoint(), RangeEnds.AT_LAST_VALUE_AS_BEFORE)
         .value()
         .map(CompiledProgram::plan)
         .filter(this::isStored);
@@ -101,16 +94,16 @@ final class PlanLoader {
   }
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
-    return compile(startPoint, ProgramWaits.of(program, allRevisions));
+    return compile(startPoint, ProgramRangeEnds.of(program, allRevisions));
   }
 
-  private Result<CompiledProgram> compile(StartPoint startPoint, ProgramWaits waits) {
+  private Result<CompiledProgram> compile(StartPoint startPoint, RangeEnds ends) {
     try {
       return new CompileBudget(CompiledProgram.stepsFor(startPoint), () -> {})
           .limit(
               source,
               () ->
-                  waits.during(
+                  ends.during(
                       () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint)));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
