@@ -15,3 +15,6 @@ the program gets a new plan, from its start or else from its saved progress, or 
 **A trap.** A lane waits with answers whose plan it cannot read, until some node says which outputs they belong to. No node runs this plan, so a suspended program would have blocked its lane. The old plan is therefore still decoded, for that alone.
 
 **Cost.** An old plan that happened to be right is suspended too, if it differs from today's and its facts have expired. A new plan waits for a depot that has left and is switched off.
+
+**A second trap, which a recorded fleet of formats 2 found.** One unusable plan made a twin's whole checkpoint unreadable. With all facts stored that only cost a replay, and the scripted tests passed.
+With expired facts the whole lane waited for ever, for programs whose plans were fine. A twin now passes over that one program's sections, which it counts in the old plan. All six programs of that fleet then gave the old build's answers.

@@ -426,7 +426,15 @@ final class Evaluations {
     long id = program.id();
     if (plans.apply(program).unusable().orElse(null) instanceof Planned.Unusable unusable) {
       if (saved.hasNext()) {
-        throw new IOException("this build cannot run the plan of " + program.name());
+        // Its sections are passed over, so that the other programs keep their state.
+        int sections =
+            unusable
+                .shardStages()
+                .orElseThrow(
+                    () -> new IOException("this build cannot read the plan of " + program.name()));
+        for (int i = 0; i < sections; i++) {
+          saved.next();
+        }
       }
       suspended.put(id, new Suspended(id, unusable.reason()));
       return;

@@ -17,6 +17,7 @@ import dev.tallymark.seal.Invariant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,16 +51,16 @@ final class PlanLoader {
     if (plan.isPresent() && stored.orElseThrow().isTrusted()) {
       return runnable(plan.get(), program.outline().get());
     }
-    Planned anew = plannedAgain();
+    Planned anew = plannedAgain(plan.stream().mapToInt(old -> old.stages().size() - 1).findAny());
     // Its twins may still hold answers of the old plan, which must not block their lane.
     return plan.map(old -> anew.knowing(runnable(old, program.outline().get()).outputsBySend()))
         .orElse(anew);
   }
 
-  private Planned plannedAgain() {
+  private Planned plannedAgain(OptionalInt shardStages) {
     Result<CompiledProgram> again = compile(program.startPoint());
     if (again.value().isEmpty()) {
-      return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty());
+      return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty(), shardStages);
     }
     // A catalog that was salvaged from the depots has digests alone, but the planner may be the
     // same.
@@ -72,7 +73,7 @@ final class PlanLoader {
             own ->
                 runnable(
                     own.decode(genesis.schema()).orElseThrow(), program.outline().orElseThrow()))
-        .orElseGet(() -> unusable(Planned.Unusable.OTHER_VERSION, again.value()));
+        .orElseGet(() -> unusable(Planned.Unusable.OTHER_VERSION, again.value(), shardStages));
   }
 
   /** The whole of the stored plan, if this build makes just that when it goes by last values. */
@@ -124,7 +125,8 @@ final class PlanLoader {
   }
 
   /** It has only its outputs, so that the answers which it has given can still be read. */
-  private Planned unusable(String reason, Optional<CompiledProgram> replacement) {
+  private Planned unusable(
+      String reason, Optional<CompiledProgram> replacement, OptionalInt shardStages) {
     var plan =
         new Plan(
             genesis.schema(),
@@ -138,7 +140,9 @@ final class PlanLoader {
             false);
     var outline = new Outline(List.of(), Optional.empty());
     return planned(
-        plan, outline, Optional.of(new Planned.Unusable(reason, replacement, Optional.empty())));
+        plan,
+        outline,
+        Optional.of(new Planned.Unusable(reason, replacement, Optional.empty(), shardStages)));
   }
 
   private Planned planned(Plan plan, Outline outline, Optional<Planned.Unusable> unusable) {

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -34,11 +35,13 @@ public record Planned(
    *
    * @param replacement this node's own plan, unless its compiler refuses the program
    * @param outputsBySend of the stored plan, once a node that can run it has told them
+   * @param shardStages how many stages the stored plan has on the shards, if it can be decoded
    */
   public record Unusable(
       String reason,
       Optional<CompiledProgram> replacement,
-      Optional<List<List<Integer>>> outputsBySend) {
+      Optional<List<List<Integer>>> outputsBySend,
+      OptionalInt shardStages) {
     public static final String OTHER_VERSION =
         "another version of Tallymark planned it, so it must start again";
     static final String REFUSED = "this version of Tallymark refuses it";
@@ -136,7 +139,8 @@ public record Planned(
         genesis,
         onEveryShard,
         outline,
-        unusable.map(it -> new Unusable(it.reason, it.replacement, Optional.of(outputs))));
+        unusable.map(
+            it -> new Unusable(it.reason, it.replacement, Optional.of(outputs), it.shardStages)));
   }
 
   /** The numbers of the streams that it reads. */
