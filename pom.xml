@@ -15,6 +15,7 @@
     <module>compiler/language</module>
     <module>compiler/analyzer</module>
     <module>runtime/seal</module>
+    <module>runtime/storage</module>
     <module>runtime/engine</module>
     <module>runtime/node</module>
     <module>lab/fakes</module>

@@ -40,6 +40,7 @@ final class MutatedSystem extends ClassLoader {
           "seal",
           "analyzer",
           "oracle",
+          "storage",
           "engine",
           "node",
           "fakes",

@@ -16,7 +16,7 @@ class ModuleOrderTest {
       List.of(
           List.of("input"),
           List.of("language", "seal", "client"),
-          List.of("analyzer", "oracle", "connect"),
+          List.of("analyzer", "oracle", "connect", "storage"),
           List.of("engine"),
           List.of("node"),
           List.of("depot", "tally", "catalog", "fakes"),
@@ -75,7 +75,8 @@ class ModuleOrderTest {
   void stateMachinesAreHandedTheirWorld() {
     noClasses()
         .that()
-        .resideInAnyPackage(packages(Stream.of("seal", "node", "depot", "tally", "catalog")))
+        .resideInAnyPackage(
+            packages(Stream.of("seal", "storage", "node", "depot", "tally", "catalog")))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
