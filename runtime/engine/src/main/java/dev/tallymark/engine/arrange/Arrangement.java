@@ -6,7 +6,14 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.storage.DamagedFile;
+import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.Manifest;
+import dev.tallymark.storage.StoredFile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +62,9 @@ public final class Arrangement {
 
   // A ring, indexed by the number of a segment.
   private @Nullable Segment[] segments = new Segment[1];
+  private final Out unwritten = new Out();
+  private final List<StoredFile> files = new ArrayList<>();
+  private @Nullable FileStore folder;
   private long tail;
   private long head;
 
@@ -88,6 +98,44 @@ public final class Arrangement {
     arrivals = new ArrivalOrder(limits.earlyKeys());
   }
 
+  public Arrangement(Schema schema, ArrangementSpec spec, ArrangementContext context) {
+    this(schema, spec, context.values, context.limits);
+    folder = context.files;
+  }
+
+  /** Has the rows that the manifest's arrangement had, but not always at the same positions. */
+  public static Arrangement open(
+      Schema schema, ArrangementSpec spec, ArrangementContext context, Manifest manifest) {
+    var opened = new Arrangement(schema, spec, context.values, context.limits);
+    for (StoredFile file : manifest.files()) {
+      MemorySegment contents = context.files.map(file);
+      if (!file.matches(contents)) {
+        throw new DamagedFile(file, "fails its checksum");
+      }
+      opened.append(contents.toArray(ValueLayout.JAVA_BYTE));
+    }
+    opened.files.addAll(manifest.files());
+    opened.folder = context.files;
+    return opened;
+  }
+
+  /** Writes what is buffered. The manifest's files have yet to be synced. */
+  public Manifest flush() {
+    if (unwritten.size() > 0) {
+      try (FileStore.Writer writer = requireNonNull(folder).create()) {
+        writer.append(MemorySegment.ofArray(unwritten.toBytes()));
+        files.add(writer.finish());
+      }
+      unwritten.clear();
+    }
+    return new Manifest(files(), new TaggedFields());
+  }
+
+  /** The finished files that it uses now. */
+  public List<StoredFile> files() {
+    return List.copyOf(files);
+  }
+
   public ArrivalOrder arrivals() {
     return arrivals;
   }
@@ -115,6 +163,9 @@ public final class Arrangement {
    */
   public long append(byte[] encoded) {
     long latest = Long.MIN_VALUE;
+    if (folder != null) {
+      unwritten.raw(encoded);
+    }
     decoder.open(encoded);
     for (int count = decoder.nextBatch(); count > 0; count = decoder.nextBatch()) {
       for (int i = 0; i < count; i++) {
