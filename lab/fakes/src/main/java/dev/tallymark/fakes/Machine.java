@@ -7,6 +7,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
+import dev.tallymark.node.Threads;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
@@ -97,13 +98,9 @@ public final class Machine<T> {
 
   /** The world has one thread, so a node's further state machines take turns with its first. */
   private Host hostOf(Incarnation incarnation, Disk opened) {
+    Threads further = (_, _) -> hostOf(incarnation, opened);
     return new Host(
-        name,
-        incarnation,
-        random.split(),
-        incarnation,
-        opened,
-        (_, _) -> hostOf(incarnation, opened));
+        name, incarnation, random.split(), incarnation, opened, further.with(world.newWorkers()));
   }
 
   /** Ends the process. What it wrote stays, though it is no more durable than it was. */

@@ -2,6 +2,7 @@ package dev.tallymark.fakes;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.storage.Workers;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +55,22 @@ public final class World {
   private long maxSteps = Long.MAX_VALUE;
   private long trace;
 
+  private Supplier<Workers> newWorkers;
+
   public World(long seed) {
+    var workerSeeds = new SplittableRandom(~seed);
+    newWorkers = () -> new FakeWorkers(workerSeeds.nextLong());
     random = new SplittableRandom(seed);
     network = new FakeNetwork(this, random.split());
+  }
+
+  /** For the state machines that start from now on. With real threads a seed does not replay. */
+  public void useWorkers(Supplier<Workers> workers) {
+    newWorkers = workers;
+  }
+
+  Workers newWorkers() {
+    return newWorkers.get();
   }
 
   /** Adds a machine that is not running. Each start makes a new node from a new host. */

@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.storage.Workers;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -30,10 +31,15 @@ public record Host(
     this(name, clock, random, network, disk, threads, Watchdog.NONE, CloseTrace.NONE);
   }
 
+  /** The cores that this state machine may borrow. */
+  public Workers workers() {
+    return threads.workers();
+  }
+
   /** The same host, and the same further threads, under that watchdog. */
   public Host watchedBy(Watchdog watching) {
     Threads watched = (purpose, lane) -> threads.start(purpose, lane).watchedBy(watching);
-    return new Host(name, clock, random, network, disk, watched, watching, trace);
+    return new Host(name, clock, random, network, disk, watched.with(workers()), watching, trace);
   }
 
   /** The same host, whose listeners get no message from a node that fails the test just then. */
@@ -62,6 +68,6 @@ public record Host(
   /** The same host, and the same further threads, noting the steps of closes there. */
   public Host tracedBy(CloseTrace tracing) {
     Threads traced = (purpose, lane) -> threads.start(purpose, lane).tracedBy(tracing);
-    return new Host(name, clock, random, network, disk, traced, watchdog, tracing);
+    return new Host(name, clock, random, network, disk, traced.with(workers()), watchdog, tracing);
   }
 }

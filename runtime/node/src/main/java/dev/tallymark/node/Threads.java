@@ -1,6 +1,7 @@
 package dev.tallymark.node;
 
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.storage.Workers;
 
 /** Lets a node run further state machines beside its first, so that a busy one delays no other. */
 @FunctionalInterface
@@ -17,5 +18,26 @@ public interface Threads {
   /** For work that every lane may wait for. It has the priority of the node's first thread. */
   default Host start(String purpose) {
     return start(purpose, Lane.CRITICAL);
+  }
+
+  /** The cores that the calling state machine may borrow, at the priority of its lane. */
+  default Workers workers() {
+    return Workers.ALONE;
+  }
+
+  /** The same, for a state machine that has those workers. */
+  default Threads with(Workers own) {
+    Threads further = this;
+    return new Threads() {
+      @Override
+      public Host start(String purpose, Lane lane) {
+        return further.start(purpose, lane);
+      }
+
+      @Override
+      public Workers workers() {
+        return own;
+      }
+    };
   }
 }

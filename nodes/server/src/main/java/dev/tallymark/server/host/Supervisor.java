@@ -68,6 +68,7 @@ public final class Supervisor<R> {
   private final Executor diskThread;
   private final SyncWatch syncs;
   private final CatalogWatch catalog;
+  private final WorkerPools workerPools = new WorkerPools();
 
   /** Touched on the disk's thread only. */
   private final Condemnation condemnation;
@@ -269,13 +270,14 @@ public final class Supervisor<R> {
         (purpose, lane) -> {
           sides.add(new SideThread(purpose, lane, clock, network));
           SideThread side = sides.getLast();
+          Threads noFurther = SideThread::refuse;
           return new Host(
               name,
               side,
               freshRandom(),
               side,
               new GroupCommitDisk(store, syncs, side),
-              SideThread::refuse);
+              noFurther.with(workerPools.of(lane)));
         };
     var host = new Host(name, clock, freshRandom(), network, disk, threads);
     life.enter(

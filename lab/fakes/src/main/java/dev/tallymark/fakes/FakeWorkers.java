@@ -1,0 +1,47 @@
+package dev.tallymark.fakes;
+
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.storage.Workers;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Runs the tasks of a phase one at a time. A seed decides their order, and their workers. */
+public final class FakeWorkers implements Workers {
+  private static final int[] COUNTS = {1, 2, 3, 8};
+
+  private final int count;
+  private final SplittableRandom random;
+  private boolean running;
+
+  /** The seed also decides how many there are. */
+  public FakeWorkers(long seed) {
+    this(seed, COUNTS[new SplittableRandom(seed).nextInt(COUNTS.length)]);
+  }
+
+  public FakeWorkers(long seed, int count) {
+    this.count = count;
+    random = new SplittableRandom(seed);
+  }
+
+  @Override
+  public int count() {
+    return count;
+  }
+
+  @Override
+  public void run(int tasks, Task task) {
+    Invariant.check(!running, "a task starts no phase");
+    running = true;
+    try {
+      int[] waiting = IntStream.range(0, tasks).toArray();
+      for (int left = tasks; left > 0; left--) {
+        int place = random.nextInt(left);
+        int next = waiting[place];
+        waiting[place] = waiting[left - 1];
+        task.run(next, tasks == 1 ? 0 : random.nextInt(count));
+      }
+    } finally {
+      running = false;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.storage.PooledWorkers;
+import dev.tallymark.storage.Workers;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+
+/**
+ * A pool of threads for each lane, with that lane's priority. A thread starts when it is first
+ * needed, and ends when it has long been idle. No task outlasts its caller, so the pools need not
+ * end with a node's life.
+ */
+final class WorkerPools {
+  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final Map<Lane, Workers> byLane = new EnumMap<>(Lane.class);
+
+  Workers of(Lane lane) {
+    return cores == 1 ? Workers.ALONE : byLane.computeIfAbsent(lane, this::create);
+  }
+
+  private Workers create(Lane lane) {
+    return new PooledWorkers(
+        new ForkJoinPool(cores - 1, pool -> threadOf(pool, lane), null, true), cores);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // See ThreadPriorities.
+  private static ForkJoinWorkerThread threadOf(ForkJoinPool pool, Lane lane) {
+    var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setName("work-" + lane.word());
+    thread.setPriority(ThreadPriorities.of(lane));
+    return thread;
+  }
+}

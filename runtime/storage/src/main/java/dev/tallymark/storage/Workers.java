@@ -1,0 +1,32 @@
+package dev.tallymark.storage;
+
+/**
+ * The cores that one state machine may borrow for a phase of its turn. Only that machine's thread
+ * calls {@link #run}, and a task never does.
+ *
+ * <p>The tasks of one phase share nothing that any of them changes, unless it is made for that. All
+ * that came before a phase is visible to its tasks, and all that they did is visible after it.
+ */
+public interface Workers {
+  /** The caller does every task itself, in order. */
+  Workers ALONE = new PooledWorkers(Runnable::run, 1);
+
+  @FunctionalInterface
+  interface Task {
+    /**
+     * @param worker below {@link #count}. No two tasks that run at once have the same, so it can
+     *     choose scratch memory. The caller is worker 0.
+     */
+    void run(int task, int worker);
+  }
+
+  /** How many tasks may run at once. It never changes. */
+  int count();
+
+  /**
+   * Runs the tasks from 0 to {@code tasks - 1}, and returns when all have ended. The first ones
+   * tend to start first, so put the long ones there. If one throws, the others may or may not run,
+   * and the caller gets the exception once none is running.
+   */
+  void run(int tasks, Task task);
+}
