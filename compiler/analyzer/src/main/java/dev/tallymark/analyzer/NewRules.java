@@ -16,7 +16,7 @@ public final class NewRules {
   private NewRules() {}
 
   public static List<Diagnostic> refusals(Program written, Plan plan) {
-    return Stream.concat(ShortSums.in(written).stream(), OffsiteStay.ofRecursions(plan).stream())
+    return Stream.concat(ShortSums.in(written).stream(), OffsiteStay.ofKeptValues(plan).stream())
         .toList();
   }
 }

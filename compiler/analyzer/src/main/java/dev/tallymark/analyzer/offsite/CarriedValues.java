@@ -257,7 +257,7 @@ final class CarriedValues {
 
     /** For each value of a single fact that goes into the term, where the atoms have it. */
     private List<List<Occurrence>> valuesIn(Term term, Set<Term> visited) {
-      if (!FactColumns.tells(term, tellers) || !visited.add(term)) {
+      if (!columns.tells(term, tellers) || !visited.add(term)) {
         return List.of();
       }
       var found = new ArrayList<Occurrence>();

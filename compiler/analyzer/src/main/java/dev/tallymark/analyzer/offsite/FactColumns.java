@@ -45,7 +45,11 @@ final class FactColumns {
    */
   private final Map<String, long[]> leads = new HashMap<>();
 
-  FactColumns(Plan plan, Relation stream) {
+  private final long leastRounding;
+
+  /** A bucket narrower than {@code leastRounding} milliseconds does not count as rounded. */
+  FactColumns(Plan plan, Relation stream, long leastRounding) {
+    this.leastRounding = leastRounding;
     var columns = new BitSet();
     long[] lead = unbounded(stream.columns().size());
     lead[stream.indexOf(Column.Role.CLOCK)] = 0;
@@ -144,9 +148,14 @@ final class FactColumns {
     return found;
   }
 
-  static boolean tells(Term term, Set<Variable> tellers) {
+  private boolean rounds(Term.Call call) {
+    return call.functor() == Functor.BUCKET
+        && !(call.arguments().get(1) instanceof Term.Numeric width && width.bits() < leastRounding);
+  }
+
+  boolean tells(Term term, Set<Variable> tellers) {
     return term instanceof Term.Call call
-        ? call.functor() != Functor.BUCKET
+        ? !rounds(call)
             && !call.functor().readsCalendar()
             && call.functor() != Functor.SHARD_OF
             && call.arguments().stream().anyMatch(argument -> tells(argument, tellers))

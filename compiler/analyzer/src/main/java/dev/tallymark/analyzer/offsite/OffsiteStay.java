@@ -36,9 +36,12 @@ import java.util.stream.Stream;
  */
 public record OffsiteStay(Relation stream, long millis, String table, Span place) {
 
+  /** Many scanners count whole seconds, so a narrower bucket can be the fact's own time. */
+  private static final long LEAST_ROUNDING_MILLIS = 60_000;
+
   /** Empty if no such row leaves a depot, but for answers. */
   public static Optional<OffsiteStay> of(Plan plan, Relation stream) {
-    var columns = new FactColumns(plan, stream);
+    var columns = new FactColumns(plan, stream, LEAST_ROUNDING_MILLIS);
     var carried = new CarriedValues(plan, stream, columns);
     return longest(
         plan,
@@ -52,9 +55,9 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
     long of(Atom row, List<Wait> waits);
   }
 
-  /** The same, counted from the latest fact behind each row. */
+  /** The same, counted from the latest fact behind each row, and with any bucket as rounded. */
   private static Optional<OffsiteStay> ofRows(Plan plan, Relation stream) {
-    var columns = new FactColumns(plan, stream);
+    var columns = new FactColumns(plan, stream, 1);
     return longest(plan, stream, columns, columns::lag);
   }
 
@@ -75,9 +78,12 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
     return Result.of(plan, tooLong(plan, OffsiteStay::ofRows).map(OffsiteStay::refusal).toList());
   }
 
-  /** For a plan that has passed {@link #check}: where a recursion hands a value on for too long. */
-  public static List<Diagnostic> ofRecursions(Plan plan) {
-    return tooLong(plan, OffsiteStay::of).map(OffsiteStay::refusalOfRecursion).toList();
+  /**
+   * For a plan that has passed {@link #check}: where a recursion or a narrow bucket keeps a value
+   * for too long.
+   */
+  public static List<Diagnostic> ofKeptValues(Plan plan) {
+    return tooLong(plan, OffsiteStay::of).map(OffsiteStay::refusalOfKeptValue).toList();
   }
 
   private static Stream<OffsiteStay> tooLong(
@@ -135,12 +141,13 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
         .anyMatch(send -> send instanceof Send.Answer && send.relation().equals(table));
   }
 
-  private Diagnostic refusalOfRecursion() {
+  private Diagnostic refusalOfKeptValue() {
     return refusal()
-        .note("a recursion hands a value of an earlier fact on from row to row")
+        .note(
+            "a recursion hands a value of an earlier fact on from row to row, or a `bucket` of under 1m keeps its time")
         .help(
             ("keep that fact's time beside the value and bound the whole recursion by it, as in `u <="
-                    + " first + %s`, or round a time that is handed on with `bucket`")
+                    + " first + %s`, or round that time with a `bucket` of at least 1m")
                 .formatted(Printer.duration(limitOf(stream).getAsLong())));
   }
 

@@ -108,12 +108,13 @@ class OffsiteStayTest {
             + "trip(p, g, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d, g = f + 1.",
         TRIP
             + "trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d, u <= f + 4d.",
+        ".decl trip(p: symbol, f: time, t: time) .output trip trip(p, bucket(t, 1ms), t) :- scan{parcel: p, at: t}. trip(p, f, u) :- trip(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 1d.",
         "a(p, p, t) :- scan{parcel: p, at: t}. a(q, o, u) :- a(_, o, t), scan{parcel: q, at: u}, t < u, u <= t + 1h. r(o, t) :- a(_, o, t)."
       })
   void aNewRecursionCannotOutlastTheLimitButADeployedOneIsStillPlanned(String rules) {
     for (int shards : List.of(1, 4)) {
       Plan plan = compile(rules, new Layout.Fleet(shards)).orElseThrow();
-      assertThat(OffsiteStay.ofRecursions(plan))
+      assertThat(OffsiteStay.ofKeptValues(plan))
           .extracting(Diagnostic::code)
           .containsExactly("offsite-limit");
     }
@@ -135,7 +136,7 @@ class OffsiteStayTest {
       })
   void aRecursionThatIsBoundedRenewsItsValuesOrStaysAtItsDepotIsAccepted(String rules) {
     for (int shards : List.of(1, 4)) {
-      assertThat(OffsiteStay.ofRecursions(compile(rules, new Layout.Fleet(shards)).orElseThrow()))
+      assertThat(OffsiteStay.ofKeptValues(compile(rules, new Layout.Fleet(shards)).orElseThrow()))
           .isEmpty();
     }
   }
