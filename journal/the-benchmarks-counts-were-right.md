@@ -29,7 +29,7 @@ Each row is one run. The original fleet is gone, so this shows that its conditio
 | `resume?quotas=` after a write-off | confirmed: false alerts. [Fixed](a-write-off-counts-as-an-expiry.md) | real processes |
 | A static relation named `tick` | confirmed, and worse than thought. Fixed | real processes: with two columns it caused no 422. A program that gave three answers gave none when it was deployed again, since it read the empty table. The schema now refuses that addition. One that has such a relation keeps it |
 | `up --host` for two hosts in one directory | likely; a stop, and no wrong answer. Not fixed | only read: `MoveFiles.isAnotherHost` goes by the last `up --host`, so a moved node of the other host takes itself for the old machine |
-| `remove-node` during a move | likely: both twins can end up on one host, whose loss then costs what the loss of both twins does. Not fixed | only read: `Understudy.releasesOf` keeps the two live twins, whatever their hosts |
+| `remove-node` during a move | likely: both twins can end up on one host, whose loss then costs what the loss of both twins does. Those two are the only copies then, so `remove-node` and `rebalance` now go on to separate them | only read: `Understudy.releasesOf` keeps the two live twins, whatever their hosts |
 | The last page of `/rows` has an older `through` | harmless | only read: `AnswerPage` gives the last `progress` that it passed, which can only promise too little |
 | A lost addition that only a depot of the earlier build has | no longer possible | only read: nodes of earlier builds no longer share a fleet with these |
 

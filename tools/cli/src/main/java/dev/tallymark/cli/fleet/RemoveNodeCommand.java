@@ -27,6 +27,7 @@ public final class RemoveNodeCommand extends FleetCommand {
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var admin = new Admin(dir);
+    boolean isTally = dir.config().tallies().contains(name);
     if (!dir.config().changes().removed().contains(name)) {
       Endpoint node = dir.config().process(name);
       if (node.depot().isPresent()) {
@@ -45,6 +46,9 @@ public final class RemoveNodeCommand extends FleetCommand {
     Newcomers.rewriteClusterFile(dir);
     System.out.println(
         name + " has been removed. Its data may be deleted, and its name cannot be used again.");
+    if (isTally) {
+      new ShardMover(admin).separate();
+    }
   }
 
   private void removeTally(Admin admin, FleetConfig config)

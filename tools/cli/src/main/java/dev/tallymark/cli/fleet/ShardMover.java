@@ -7,11 +7,12 @@ import dev.tallymark.server.config.FleetConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -25,7 +26,30 @@ record ShardMover(Admin admin) {
   private static final int LOOKS_A_NOTE = 60;
   private static final int LOOKS_A_RELEASE = 20;
 
+  /** Moves apart the twins that share a host, and names those that no node can take. */
+  void separate() throws IOException, InterruptedException {
+    while (!shardsOnOneHost().isEmpty()) {
+      if (!begin(choosing(settled()).separating())) {
+        System.out.printf(
+            "Both twins of the shards %s are on one host. Add a tally node on another, and run `tallymark rebalance`.%n",
+            shardsOnOneHost());
+        return;
+      }
+    }
+  }
+
+  private List<Integer> shardsOnOneHost() throws IOException, InterruptedException {
+    return new ShardMoves(twinsOf(shards()), hosts(), Set.of()).shardsOnOneHost();
+  }
+
+  private Map<String, String> hosts() throws IOException {
+    FleetConfig config = admin.dir().config();
+    return config.tallies().stream()
+        .collect(Collectors.toMap(node -> node, node -> config.process(node).host()));
+  }
+
   void balance() throws IOException, InterruptedException {
+    separate();
     while (begin(choosing(settled()).balancing())) {
       // Each round starts from where the fleet then is.
     }
@@ -179,17 +203,17 @@ record ShardMover(Admin admin) {
 
   private ShardMoves choosing(List<List<String>> shards) throws IOException, InterruptedException {
     FleetConfig config = admin.dir().config();
-    var hosts = new TreeMap<String, String>();
+
     var takers = new TreeSet<String>();
     for (String node : config.tallies()) {
-      hosts.put(node, config.process(node).host());
+
       if (serves(config.process(node))) {
         takers.add(node);
       } else {
         System.err.println(node + " does not serve, so it is given no twin.");
       }
     }
-    return new ShardMoves(shards, hosts, takers);
+    return new ShardMoves(shards, hosts(), takers);
   }
 
   private boolean serves(Endpoint node) throws IOException, InterruptedException {

@@ -13,6 +13,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Chooses one round of moves. In a round each shard changes one twin at most, and each node copies
@@ -45,7 +46,26 @@ final class ShardMoves {
     return moves;
   }
 
-  /** The same. Each move lessens the spread, so the rounds come to an end. */
+  /** The same, for shards whose twins share a host, as they may after a loss during a move. */
+  SortedMap<Integer, List<String>> separating() {
+    for (int shard : shardsOnOneHost()) {
+      move(shard, shards.get(shard).getLast(), _ -> true);
+    }
+    return moves;
+  }
+
+  /** None in a fleet that has only one host. */
+  List<Integer> shardsOnOneHost() {
+    return IntStream.range(0, isOneHost() ? 0 : shards.size())
+        .filter(
+            shard ->
+                shards.get(shard).stream().map(hosts::get).distinct().count()
+                    < shards.get(shard).size())
+        .boxed()
+        .toList();
+  }
+
+  /** By shard, its new twins. Each move lessens the spread, so the rounds come to an end. */
   SortedMap<Integer, List<String>> balancing() {
     for (boolean moved = true; moved; ) {
       moved = false;
@@ -66,11 +86,11 @@ final class ShardMoves {
   private boolean move(int shard, String from, Predicate<String> suits) {
     List<String> twins = shards.get(shard);
     String stays = twins.getFirst().equals(from) ? twins.getLast() : twins.getFirst();
-    boolean oneHost = Set.copyOf(hosts.values()).size() == 1;
+
     Optional<String> taker =
         free.stream()
             .filter(node -> !twins.contains(node) && suits.test(node))
-            .filter(node -> oneHost || !Objects.equals(hosts.get(node), hosts.get(stays)))
+            .filter(node -> isOneHost() || !Objects.equals(hosts.get(node), hosts.get(stays)))
             .min(Comparator.comparingLong(this::load));
     taker.ifPresent(
         node -> {
@@ -79,6 +99,10 @@ final class ShardMoves {
           moves.put(shard, shards.get(shard));
         });
     return taker.isPresent();
+  }
+
+  private boolean isOneHost() {
+    return Set.copyOf(hosts.values()).size() == 1;
   }
 
   private long load(String node) {

@@ -41,6 +41,17 @@ class ShardMovesTest {
     assertThat(shards).containsOnly(List.of("t0", "t3"));
   }
 
+  @Test
+  void twinsThatALossLeftOnOneHostAreSeparatedOnceThereIsAnother() {
+    hosts.putAll(Map.of("t0", "a", "t1", "a", "t2", "a"));
+    assertThat(rounds(ShardMoves::separating)).isZero();
+
+    hosts.put("t3", "b");
+    rounds(ShardMoves::separating);
+
+    assertThat(shards).containsOnly(List.of("t0", "t3"));
+  }
+
   private int rounds(Function<ShardMoves, Map<Integer, List<String>>> choose) {
     for (int rounds = 0; ; rounds++) {
       Map<Integer, List<String>> moves =
