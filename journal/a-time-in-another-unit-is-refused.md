@@ -16,3 +16,15 @@ The evidence is the file's other clocks, and the depot's own close, which `GET /
 **A wrong guess.** At first a tenth of all rows had to be plainly small. A test with 533 random times below 2^40 was refused, since one was a date in seconds and under a tenth were small at all. Small clocks are now weighed against the doubtful times alone. One zero from a scanner that lost its clock still does not vouch for a file of seconds.
 
 **What remains.** Without `--history`, a manual depot that has been closed in 1970 takes seconds for milliseconds, and one that has never closed does so for seconds over two years old. Both are what a simulation would send. HTTP takes numbers as milliseconds; under a wall clock, seconds are late there.
+
+## Tables
+
+Tables were left unchecked at first, because a `time` column there may hold a length: 14 days are 1,209,600,000 ms, which is also 1 May 2008 in seconds, and 45 s is a spreadsheet's date. So a calendar that was exported in seconds lay in 1970, and every rule that read it gave final, wrong answers.
+
+| option | against it |
+| --- | --- |
+| The streams' check, over the whole table | a column of lengths would vouch for the column of dates beside it, and a lone length of 14 days would be refused |
+| An option such as `--time-unit` | a table comes by three ways (`up`, `static`, HTTP) and two clients, and its columns may differ |
+| **The same check for each column, passing one whose numbers are all round lengths** | chosen. The file itself ends the doubt, with `ms` after a number |
+
+One midnight in 125 is a whole number of hours when its seconds are read as milliseconds. So a table whose only date is such a day, as 1 July 2027 is, still passes. Any second date has it refused.

@@ -37,13 +37,23 @@ public interface RowReader {
    * so no row may be used before that.
    *
    * @param columns in the order that rows have where there is no header
+   * @param times judges the times that are bare numbers. Without it they are milliseconds.
    */
-  static RowReader ofTable(InputStream bytes, List<Field> columns) throws IOException {
+  static RowReader ofTable(InputStream bytes, List<Field> columns, Optional<TableTimeCheck> times)
+      throws IOException {
     var text = new RowText(TextInput.decode(bytes));
     var fields = new Fields(columns);
-    var values = new ValueParser(ValueParser.Target.TABLE, TimeUnit.MILLISECONDS);
-    return JsonRows.beginsWithAnObject(text.opening())
-        ? new JsonRows(text, fields, values)
-        : new CsvTable(text, fields, values);
+    var values = new ValueParser(ValueParser.Target.TABLE, TimeUnit.MILLISECONDS, false, times);
+    RowReader rows =
+        JsonRows.beginsWithAnObject(text.opening())
+            ? new JsonRows(text, fields, values)
+            : new CsvTable(text, fields, values);
+    return () -> {
+      Row row = rows.next();
+      if (row == null && times.isPresent()) {
+        times.get().require();
+      }
+      return row;
+    };
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -34,7 +35,7 @@ public final class TimeUnitCheck {
   private record Reading(String name, String advice, LongUnaryOperator day) {}
 
   /** March 1973. */
-  private static final long SMALL_BELOW = 100_000_000_000L;
+  static final long SMALL_BELOW = 100_000_000_000L;
 
   private static final long DAY_SECONDS = 86_400;
   private static final long FIRST_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
@@ -52,8 +53,6 @@ public final class TimeUnitCheck {
   private static final List<TimeUnit> UNITS =
       List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
 
-  private final Fields fields;
-  private final int clock;
   private final long recentFrom;
   private final long recentThrough;
   private final Map<Calendar, BadInput> firstDoubts = new EnumMap<>(Calendar.class);
@@ -64,10 +63,20 @@ public final class TimeUnitCheck {
   /** Rows whose clock is small, and a date in no other unit. A 0 may only stand for no time. */
   private long plainlySmall;
 
-  /** {@code clock} is the position of the stream's clock column. */
-  public TimeUnitCheck(Fields fields, int clock, LocalDate today) {
-    this.fields = fields;
-    this.clock = clock;
+  private final Function<Reading, String> advice;
+
+  /** For the rows of streams. */
+  public TimeUnitCheck(LocalDate today) {
+    this(today, reading -> reading.advice + ", or give --time-unit ms if it is right");
+  }
+
+  /** For one column of a table, which may also hold lengths of time. */
+  static TimeUnitCheck ofTableColumn(LocalDate today) {
+    return new TimeUnitCheck(today, _ -> SPELL_IT + ", or put `ms` after it if it is right");
+  }
+
+  private TimeUnitCheck(LocalDate today, Function<Reading, String> advice) {
+    this.advice = advice;
     recentFrom = today.minusYears(2).toEpochDay();
     recentThrough = today.plusMonths(1).toEpochDay();
   }
@@ -89,17 +98,22 @@ public final class TimeUnitCheck {
     }
   }
 
-  public void see(Row row) {
+  /** {@code clock} is the position of the stream's clock column. */
+  public void see(Row row, Fields fields, int clock) {
     for (int i = 0; i < fields.size(); i++) {
-      if (fields.get(i).type() == Field.Type.TIME
-          && row.value(i) instanceof Long time
-          && !isOfOurTime(time / 1000 / DAY_SECONDS)
-          && !noteDoubt(time, fields.get(i), row.line())
-          && i == clock
-          && time != 0
-          && time < SMALL_BELOW) {
-        plainlySmall++;
+      if (fields.get(i).type() == Field.Type.TIME && row.value(i) instanceof Long time) {
+        see(time, fields.get(i), row.line(), i == clock);
       }
+    }
+  }
+
+  void see(long time, Field field, long line, boolean canVouch) {
+    if (!isOfOurTime(time / 1000 / DAY_SECONDS)
+        && !noteDoubt(time, field, line)
+        && canVouch
+        && time != 0
+        && time < SMALL_BELOW) {
+      plainlySmall++;
     }
   }
 
@@ -130,8 +144,8 @@ public final class TimeUnitCheck {
       for (Calendar calendar : Calendar.values()) {
         if (!firstDoubts.containsKey(calendar) && isDoubtful(time, day, calendar)) {
           String reason =
-              "has a time in `%s` that looks like %s, and not like milliseconds. %s, or give --time-unit ms if it is right"
-                  .formatted(field.name(), reading.name, reading.advice);
+              "has a time in `%s` that looks like %s, and not like milliseconds. %s"
+                  .formatted(field.name(), reading.name, advice.apply(reading));
           firstDoubts.put(calendar, new BadInput(line, reason));
         }
       }

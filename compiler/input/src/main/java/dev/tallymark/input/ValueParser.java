@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -14,8 +15,10 @@ import java.util.regex.Pattern;
  *
  * @param unit of the times that are written as numbers
  * @param pointMayGroup whether the text may come from a place where 1.234 is over a thousand
+ * @param tableTimes is shown each time that is written as a bare number
  */
-record ValueParser(Target target, TimeUnit unit, boolean pointMayGroup) {
+record ValueParser(
+    Target target, TimeUnit unit, boolean pointMayGroup, Optional<TableTimeCheck> tableTimes) {
   enum Target {
     /** A depot takes only finite floats, and symbols up to a length. */
     FACT,
@@ -38,12 +41,12 @@ record ValueParser(Target target, TimeUnit unit, boolean pointMayGroup) {
   private static final String JOINERS = "\u200C\u200D";
 
   ValueParser(Target target, TimeUnit unit) {
-    this(target, unit, false);
+    this(target, unit, false, Optional.empty());
   }
 
   /** Spreadsheets put semicolons between values where the comma is the decimal mark. */
   ValueParser inTextDelimitedBy(char delimiter) {
-    return new ValueParser(target, unit, delimiter == ';');
+    return new ValueParser(target, unit, delimiter == ';', tableTimes);
   }
 
   /** As {@link #ofText}, but a cell may have been typed or pasted, and so padded unseen. */
@@ -147,8 +150,13 @@ record ValueParser(Target target, TimeUnit unit, boolean pointMayGroup) {
     if (spelled.isPresent()) {
       return spelled.getAsLong();
     }
+    if (target == Target.TABLE && text.endsWith("ms")) {
+      return number(text.substring(0, text.length() - "ms".length()), field, line);
+    }
     if (unit == TimeUnit.MILLISECONDS) {
-      return number(text, field, line);
+      long time = number(text, field, line);
+      tableTimes.ifPresent(check -> check.see(time, field, line));
+      return time;
     }
     BigDecimal count = decimal(text, field, line);
     TimeUnitCheck.requireNoOtherUnit(count.longValue(), unit, field, line);

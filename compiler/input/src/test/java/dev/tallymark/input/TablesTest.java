@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +75,11 @@ class TablesTest {
   }
 
   private static List<String> read(String text, Field... columns) throws IOException {
-    var rows = RowReader.ofTable(new ByteArrayInputStream(text.getBytes(UTF_8)), List.of(columns));
+    var rows =
+        RowReader.ofTable(
+            new ByteArrayInputStream(text.getBytes(UTF_8)),
+            List.of(columns),
+            Optional.of(TableTimeCheck.ofFleet(true)));
     var read = new ArrayList<String>();
     for (Row row = rows.next(); row != null; row = rows.next()) {
       read.add(IntStream.range(0, columns.length).mapToObj(row::value).toList().toString());

@@ -51,9 +51,9 @@ class TimeUnitCheckTest {
 
   private static String verdict(Calendar calendar, long... times) {
     var fields = new Fields(List.of(new Field("at", Field.Type.TIME, false)));
-    var check = new TimeUnitCheck(fields, 0, LocalDate.of(2027, 1, 8));
+    var check = new TimeUnitCheck(LocalDate.of(2027, 1, 8));
     for (int i = 0; i < times.length; i++) {
-      check.see(new Row(i + 1, new Object[] {times[i]}));
+      check.see(new Row(i + 1, new Object[] {times[i]}), fields, 0);
     }
     try {
       check.require(calendar);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +62,8 @@ class FactFilesTest {
     Files.writeString(
         file, "At, S, F, U\r1970-01-02, \" \"\"a\", 0.1, 18446744073709551615\r,,,\r");
 
-    List<byte[]> rows = TableFiles.read(file, schema.statics().getFirst(), schema);
+    List<byte[]> rows =
+        TableFiles.read(file, schema.statics().getFirst(), schema, Optional.empty());
     Files.write(file, TableFiles.asFoundingCopy(rows, schema.statics().getFirst(), schema));
 
     assertThat(FactFiles.foundingStatics(directory, schema).values().iterator().next())

@@ -2,6 +2,7 @@ package dev.tallymark.server.config;
 
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.files.TableFiles;
+import dev.tallymark.input.TableTimeCheck;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Result;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The operator's schema and static data. */
 public final class Inputs {
@@ -83,10 +85,13 @@ public final class Inputs {
   }
 
   /** A relation with no file is empty. */
-  public static Map<String, List<byte[]>> statics(Schema schema, Path directory)
+  public static Map<String, List<byte[]>> statics(Schema schema, Path directory, boolean wallClock)
       throws IOException {
     try {
-      return schema.statics().isEmpty() ? Map.of() : TableFiles.readAll(directory, schema);
+      return schema.statics().isEmpty()
+          ? Map.of()
+          : TableFiles.readAll(
+              directory, schema, () -> Optional.of(TableTimeCheck.ofFleet(wallClock)));
     } catch (FactFiles.Malformed e) {
       throw new BadConfig(String.valueOf(e.getMessage()));
     }

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.engine.files.TableFiles;
+import dev.tallymark.input.TableTimeCheck;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
@@ -34,7 +35,7 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
         MAX_TABLE_BYTES,
         bytes -> {
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-          ProgramCalls.confirmed(session, () -> put(session, rows(bytes, named(exchange)), from));
+          ProgramCalls.confirmed(session, () -> put(session, bytes, from));
         });
   }
 
@@ -53,10 +54,11 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
         });
   }
 
-  private void put(Session<Tally> session, StaticTable.Rows rows, OptionalLong from) {
+  private void put(Session<Tally> session, byte[] text, OptionalLong from) {
     Exchange exchange = session.exchange();
     Fleet fleet = session.ask(machines -> machines.catalog().current());
     boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
+    StaticTable.Rows rows = rows(text, named(exchange), TableTimeCheck.ofFleet(wallClock));
     var request =
         new NewTable(rows, from, exchange.bearer().name(), System.currentTimeMillis(), wallClock);
     if (!(request.settledBy(fleet).orElse(null) instanceof ReplaceOutcome.Done)) {
@@ -95,9 +97,9 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
                     404, "The schema has no such static relation. GET /v1/schema lists them."));
   }
 
-  private StaticTable.Rows rows(byte[] text, Relation relation) {
+  private StaticTable.Rows rows(byte[] text, Relation relation, TableTimeCheck times) {
     try {
-      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES)
+      return TableFiles.read(text, relation, genesis.schema(), MAX_ROWS_BYTES, times)
           .map(tuples -> StaticTable.Rows.of(relation.name(), tuples))
           .orElseThrow(
               () ->

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,7 +92,7 @@ public final class Evaluation {
   }
 
   private Map<String, List<byte[]>> inputs(Path facts) throws IOException {
-    var inputs = new HashMap<>(TableFiles.readAll(facts, plan.schema()));
+    var inputs = new HashMap<>(TableFiles.readAll(facts, plan.schema(), Optional::empty));
     Set<String> used =
         plan.stages().getFirst().tables().stream()
             .map(table -> table.relation().name())

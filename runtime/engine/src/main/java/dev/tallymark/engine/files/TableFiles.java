@@ -9,6 +9,7 @@ import dev.tallymark.input.BadInput;
 import dev.tallymark.input.Field;
 import dev.tallymark.input.Row;
 import dev.tallymark.input.RowReader;
+import dev.tallymark.input.TableTimeCheck;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
@@ -24,38 +25,50 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Reads the tables of static relations as people save them, into tuples of {@link Values}. */
 public final class TableFiles {
   private TableFiles() {}
 
   /** The tuples of every static relation, from its {@code REL.facts}. A missing file is empty. */
-  public static Map<String, List<byte[]>> readAll(Path directory, Schema schema)
-      throws IOException {
+  public static Map<String, List<byte[]>> readAll(
+      Path directory, Schema schema, Supplier<Optional<TableTimeCheck>> times) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new FactFiles.Malformed(directory + ": no such directory");
     }
     var tables = new LinkedHashMap<String, List<byte[]>>();
     for (Relation relation : schema.statics()) {
-      tables.put(relation.name(), read(FactFiles.path(directory, relation), relation, schema));
+      tables.put(
+          relation.name(),
+          read(FactFiles.path(directory, relation), relation, schema, times.get()));
     }
     return tables;
   }
 
   /** A missing file is empty. */
-  public static List<byte[]> read(Path file, Relation relation, Schema schema) throws IOException {
+  public static List<byte[]> read(
+      Path file, Relation relation, Schema schema, Optional<TableTimeCheck> times)
+      throws IOException {
     if (!Files.exists(file)) {
       return List.of();
     }
     try (InputStream bytes = Lines.open(file)) {
-      return read(bytes, file, relation, schema, Long.MAX_VALUE).orElseThrow();
+      return read(bytes, file, relation, schema, Long.MAX_VALUE, times).orElseThrow();
     }
   }
 
   /** Empty if the tuples would take over so many bytes, as short lines with long defaults can. */
   public static Optional<List<byte[]>> read(
-      byte[] text, Relation relation, Schema schema, long mostBytes) throws IOException {
-    return read(new ByteArrayInputStream(text), relation.name(), relation, schema, mostBytes);
+      byte[] text, Relation relation, Schema schema, long mostBytes, TableTimeCheck times)
+      throws IOException {
+    return read(
+        new ByteArrayInputStream(text),
+        relation.name(),
+        relation,
+        schema,
+        mostBytes,
+        Optional.of(times));
   }
 
   /** The text that {@link FactFiles#foundingStatics} reads as exactly these tuples. */
@@ -80,7 +93,12 @@ public final class TableFiles {
   }
 
   private static Optional<List<byte[]>> read(
-      InputStream text, Object name, Relation relation, Schema schema, long mostBytes)
+      InputStream text,
+      Object name,
+      Relation relation,
+      Schema schema,
+      long mostBytes,
+      Optional<TableTimeCheck> times)
       throws IOException {
     ColumnLayout layout = schema.layout(relation);
     List<Field> fields =
@@ -88,7 +106,7 @@ public final class TableFiles {
     var tuples = new ArrayList<byte[]>();
     long bytes = 0;
     try {
-      RowReader rows = RowReader.ofTable(text, fields);
+      RowReader rows = RowReader.ofTable(text, fields, times);
       for (Row row = rows.next(); row != null; row = rows.next()) {
         tuples.add(tuple(row, layout));
         bytes += tuples.getLast().length;

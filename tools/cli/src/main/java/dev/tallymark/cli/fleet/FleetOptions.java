@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
@@ -151,7 +152,8 @@ final class FleetOptions {
           "--static must name a directory, with REL.facts for each static relation.");
     }
     if (statics != null) {
-      Map<String, List<byte[]>> tables = Inputs.statics(checked, statics);
+      Map<String, List<byte[]>> tables =
+          Inputs.statics(checked, statics, clock != ClockKind.manual);
       for (Relation relation : checked.statics()) {
         Path file = FactFiles.path(statics, relation);
         if (!Files.exists(file)) {
@@ -243,7 +245,8 @@ final class FleetOptions {
       return Arrays.equals(kept, tableIn(file))
           || Arrays.equals(
               kept,
-              TableFiles.asFoundingCopy(TableFiles.read(file, relation, schema), relation, schema));
+              TableFiles.asFoundingCopy(
+                  TableFiles.read(file, relation, schema, Optional.empty()), relation, schema));
     } catch (FactFiles.Malformed e) {
       throw new BadConfig(String.valueOf(e.getMessage()));
     }

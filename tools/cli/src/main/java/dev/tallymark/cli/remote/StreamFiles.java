@@ -74,7 +74,7 @@ final class StreamFiles {
     List<String> roles = columns.valueStream().map(one -> one.path("role").asString("")).toList();
     owner = roles.indexOf("owner");
     clock = roles.indexOf("clock");
-    units = new TimeUnitCheck(fields, clock, LocalDate.now(ZoneOffset.UTC));
+    units = new TimeUnitCheck(LocalDate.now(ZoneOffset.UTC));
   }
 
   /** Unlike a pipe. */
@@ -124,7 +124,7 @@ final class StreamFiles {
       throw new BadInput(row.line(), "names a depot that is not in cluster.json, or not at --url");
     }
     if (options.timeUnit.isEmpty()) {
-      units.see(row);
+      units.see(row, fields, clock);
     }
     if (clockOf(row) < -MAX_CLOCK || clockOf(row) > MAX_CLOCK) {
       units.require(destination.calendar); // nanoseconds are the likely cause

@@ -23,7 +23,15 @@ class StoredFleetsIT {
   @TempDir Path temp;
 
   @ParameterizedTest
-  @ValueSource(strings = {"2/all-facts", "2/expired-facts", "3/all-facts", "3/expired-facts", "4/all-facts", "4/expired-facts"})
+  @ValueSource(
+      strings = {
+        "2/all-facts",
+        "2/expired-facts",
+        "3/all-facts",
+        "3/expired-facts",
+        "4/all-facts",
+        "4/expired-facts"
+      })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
     JsonNode record = Json.MAPPER.readTree(dir.resolve("record.json"));
