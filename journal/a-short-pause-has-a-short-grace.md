@@ -22,7 +22,7 @@ That concerns only facts which were already within the pause's length of the all
 - **The replica tells the owner when it has turned a call away.** That is exact, but needs a new message, and gains nothing once no call fails.
 
 ## Measured
-See [the figures](../docs/performance.md#on-one-machine). No fact that was sent on time was refused.
+See [the figures](figures-of-the-single-threaded-twin.md#on-one-machine). No fact that was sent on time was refused.
 
 ## The seals that were a second late
 The trace keeps the last note of each step. The rows of arrangements can pass a close one turn before the pack does, and that seal was noted under the pack's close, which was a second old.

@@ -2,7 +2,7 @@
 
 Would a carrier do as well with Apache Flink and Kafka? `bin/versus-flink` runs both on one machine, in turn, and
 prints their figures side by side. `bin/versus-flink flink --help` runs Flink's side alone, with its tuning as options.
-[docs/performance.md](../docs/performance.md#against-flink) has today's figures.
+[the figures of that time](figures-of-the-single-threaded-twin.md#against-flink) has today's figures.
 
 ## Making it fair
 

@@ -46,7 +46,7 @@ The first try gave only 89,000: five minutes of disorder at this rate is 3 milli
 They now grow where that happens.
 
 ## Starting without reading everything
-A node checked every block before it started, because [damage that nothing read](../docs/independent-check.md) once cost acknowledged facts.
+A node checked every block before it started, because [damage that nothing read](bugs/what-the-scripted-check-found.md) once cost acknowledged facts.
 Now it does so only up to 128 MiB. A larger store serves at once and is checked meanwhile. Every read checks its own block, so damage
 cannot be served or copied. What an unchecked store must not do is count as the good copy: until the check ends its node replaces no
 partner and expires nothing, and its health says `"checked": false`.

@@ -14,7 +14,7 @@ The operators in front of the engines save nothing and decide nothing, so we sha
 **A trap.** A sleeping program is woken when the close that it awaits changes. If another program has folded the new window in first, it would see no change, sleep through the close, and lose the total.
 So it compares with what it saw last itself.
 
-**Measured** with `costs '.*' 3011 1000000 60 start`, as [performance.md](../docs/performance.md#a-full-window) defines it. The two builds ran once, side by side, on a busy machine.
+**Measured** with `costs '.*' 3011 1000000 60 start`, as [the figures of that time](figures-of-the-single-threaded-twin.md#a-full-window) defines it. The two builds ran once, side by side, on a busy machine.
 
 | ns a fact, all copies together | copies | before | after |
 | --- | ---: | ---: | ---: |

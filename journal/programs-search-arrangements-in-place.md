@@ -31,7 +31,7 @@ That first version was wrong for a depot that has closed ahead, which made every
 Now each shard counts its own parcels from the arrangement (`WindowCounter`): a row counts if no earlier row of its key is in the same group and window.
 Only the counts change keys. It applies where the count waits for every depot, so that no label changes.
 
-**Measured.** These are one twin's thread at a70fe1ef, as the median and range of three runs. [docs/performance.md](../docs/performance.md#a-full-window) has the commands and limits.
+**Measured.** These are one twin's thread at a70fe1ef, as the median and range of three runs. [the figures of that time](figures-of-the-single-threaded-twin.md#a-full-window) has the commands and limits.
 
 - With 100 million facts in the window, `missing` costs 453 ns a fact (405–477) and 1,803 MiB. With a tenth of the facts on one parcel it costs 520 ns (487–578).
 - A further broad program costs 74 ns a fact (73–74) at the median of 20 shapes, against a target of 100. Sixteen shapes keep at most 0.2% of the arrangements' memory.

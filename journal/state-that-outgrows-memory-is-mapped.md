@@ -13,7 +13,7 @@ tally node's heap went from 0.5 to 4.9 GiB.
 3. **Our own buffer pool** (reasoned only). A hash table's accesses are random, so each would move a whole page.
 
 `missing` with 20 million pending parcels, CPU time for a scan. One run each, on a shared machine with a load of 30
-to 70 on 32 cores. The first three ran side by side ([the command](../docs/performance.md#a-full-window)).
+to 70 on 32 cores. The first three ran side by side ([the command](figures-of-the-single-threaded-twin.md#a-full-window)).
 
 | | filling | steady | heap |
 | --- | ---: | ---: | ---: |

@@ -50,7 +50,7 @@ There are 37 new forgeries. Each was caught, as were 67 older ones, of `retentio
 | b85bb597 | 906 | `unusual` | **failed:** a fault of the check. `hop` waited no longer than it needs |
 | b85bb597 | 907 | `calm` for 40 s | no finding |
 
-Every promise was exercised in some run. `large` was not run. [What the check leaves out](../../docs/long-checks.md#what-it-takes-on-trust-and-leaves-out) is listed with it.
+Every promise was exercised in some run. `large` was not run. [What the check leaves out](../../lab/checks/README.md#what-it-takes-on-trust-and-leaves-out) is listed with it.
 
 ## Faults of the checks
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The independent check (docs/independent-check.md). Exits with 1 if a promise is broken, and otherwise with 2 if a time limit was missed on an overloaded machine."""
+"""The independent check (README.md). Exits with 1 if a promise is broken, and otherwise with 2 if a time limit was missed on an overloaded machine."""
 import argparse
 import os
 import pickle

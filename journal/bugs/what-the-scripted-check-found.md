@@ -1,80 +1,10 @@
-# The independent check
+# What the scripted check found, run by run
 
-`lab/checks/run.py` was written from the interface and these documents alone, without a look at the code or its tests.
-It needs Python 3.9 or later, Linux and no library. [The long checks](long-checks.md) are newer, and try much of [what this one does not](#what-it-does-not-check).
-
-```sh
-lab/checks/run.py                        # all scenarios, side by side: 26 fleets at a time, stopped after 320 s
-lab/checks/run.py rot --keep DIR         # one scenario, keeping its record and the nodes' logs
-lab/checks/run.py --seed 2               # other traffic, and other random faults
-```
-
-It starts real fleets with `bin/tallymark up`, writes down what its clients send and get while nodes fail, and holds that
-record against each promise. It exits with 1 if one is broken, and leaves nothing behind. Run it in the foreground: a
-paused node may be sent `SIGHUP` when the shell that started it ends.
-
-Northgate's 11 programs and five of its own run throughout, and copies with an old `since` come and go. The expected
-answers and their needs are plain Python (`lab/checks/model.py`). Clocks lie on a grid, give or take 1 ms, to meet the edges
-of windows. Scanners repeat calls and send late facts. Subscribers move between nodes every few seconds, also in the middle of a burst.
-
-The newer scenarios run up to 53 programs throughout, most of which differ only in a constant or a bound (`lab/checks/family.py`): negations that look
-12, 24 or 36 hours ahead or back, narrowed by route, depot, region or not at all; counts; joins; recursions. Up to 20 more come and go during the faults,
-each with its own `since`, and the first readers of a scan are removed while their siblings go on. Some parcels are seen again exactly at a bound, give or take 2 ms.
-
-Five scenarios (`lab/checks/lanes.py` and `lab/checks/sites.py`) spread 21 programs over the three lanes, with the default start. Several of them search one arrangement, and three
-count the distinct parcels of each route in a window. Others come and go with a `start` in the past or the future. Their answers are held against the model of all facts.
-
-Five scenarios (`lab/checks/midway.py`) add programs whose answers rest on the past (`lab/checks/histories.py`): streaming counts and recursions of one parcel, the latest status
-of each parcel as a `.state` over gaps of more than a day, recursions over `packed`, waits that end at a time in a column or a static relation, and work of one depot that is sent to the shards. Most of them have a `start` in the middle of history.
-
-Eight scenarios (`lab/checks/revisions.py`, `lab/checks/blinding.py` and `lab/checks/wording.py`) change rules, tables, the schema and the nodes, and ask questions. A program that is replaced is held against its models,
-divided by their facts at the clocks that `versions` shows, which must be valid (`lab/checks/timeline.py`). The calendars are Python's own (`lab/checks/everyday.py`). In every scenario, parcel numbers are blinded.
-
-`bin/test` runs `interface` and `splits`, which are short and measure no time (`IndependentCheckIT`).
-
-Give it a quiet machine, since a fleet takes two to four cores. On a busy one, name one or two scenarios at a time.
-
-## Scenarios
-
-| name | fleet | faults |
-| --- | --- | --- |
-| `pairs` | 1 shard, proxy | a member paused, cut, unable to write, old, empty, damaged in four ways; a site killed and one disk lost; kills during recovery; a storm of the proxy's faults; everything killed |
-| `twins` | 2 shards, proxy | the same for tally nodes; both twins and all nodes emptied, also with a site cut off; no quorum |
-| `spares` | spares, no proxy | owner and replica killed, paused, old, empty; one after the other; a twin replaced |
-| `wall` | wall clock, spares, 2 shards, proxy | take-overs, cuts, old and empty disks; a depot joins and one leaves |
-| `roster` | 3 shards, proxy | a silent site; a join while a tally node is cut off; a leave; a site that loses every copy |
-| `overlap` | spares, 2 shards, proxy | random faults on top of each other, in a storm, at about 800 facts/s |
-| `rot` | no proxy | bits flipped in old data, and 20 s later the partner's disk emptied |
-| `sharing` | similar programs, 2 shards, proxy | a silent site; everything killed; rounds of overlapping faults in a storm; both twins emptied |
-| `retention` | the same with spares; facts kept 12 h, answers 60 h | each tally node and depots' owners empty or old, once facts have expired; the same rounds |
-| `moves` | similar programs, TLS, facts kept 24 h | a tally node joins; shards are moved all through the rounds of faults |
-| `outages` | similar programs, wall clock, retention | a twin, then a site, out for longer than facts are kept; a depot joins and one leaves |
-| `quotas` | similar programs, TLS | programs suspended and resumed across old and empty disks; a runaway; tokens revoked; both twins lost after expiry |
-| `spill` | 8 MiB for state, retention | state on disk; the lender killed during a copy; restarts; an old disk |
-| `backlog` | 8 MiB for state | both twins come back to 200,000 facts |
-| `priorities` | three lanes, 2 shards | a program widens each lane's arrangement while a twin and a depot's member die; priorities change all the time; a silent site; rounds of faults; both twins emptied |
-| `lookback` | the same with 3 shards and spares; facts kept 30 h | the same once facts have expired, so that some starts and changes must be refused |
-| `starts` | three lanes, wall clock, retention | the default start is now; a depot is set to `manual` and loses a disk; rounds of faults |
-| `holiday` | three lanes, wall clock | a site closes ahead and is switched off; tally nodes restart meanwhile |
-| `writeoff` | three lanes, 2 shards | a site is restored from a backup; another is destroyed, and written off while a twin dies; rounds of faults |
-| `midway` | three lanes, 2 shards | programs start in the middle of history and change priority; a twin of each shard killed meanwhile; rounds of faults; everything killed; both twins emptied |
-| `burst` | the same, with 40,000 more scans | two bursts of 48 programs in a storm; both twins, and then all nodes, are killed three times during the backfill |
-| `resumes` | the same; facts kept 100 h | programs whose first facts have expired are suspended, resumed and moved between lanes, and nodes are killed at once |
-| `delivered` | three lanes, 2 shards | five times, every process is killed as an answer arrives, and up to three disks are emptied or made old; scanners may not repeat a call until the answers have been checked |
-| `deadlines` | the same; later, facts kept 50 h | each scan waits until its own deadline, up to 200 h away; a silent site; rounds of faults; both twins emptied; more rounds once facts have expired |
-| `versions` | three lanes, 2 shards | 15 programs are replaced all the time, and two tables too, at times past, present and future; a site cut off in a storm; everything killed; rounds of faults |
-| `rewrites` | the same | the same for 18 programs with recursions, states and thresholds, whose new rules may run elsewhere |
-| `rolling` | wall clock; facts kept 150 h | replacements and new tables once facts have expired, while tally nodes lose their disks |
-| `growth` | five tally nodes | the schema grows while a site is cut off; disks from before that come back; a live node and a dead one are removed, while others are killed |
-| `questions` | three lanes, 2 shards | calendars over two ends of summer time, percentiles and `min` with no bound, deployed and asked; `why`; a silent site; rounds of faults |
-| `reasons` | no faults | `why` for 26 programs: final rows, pending ones, altered ones and partial ones |
-| `blinding` | three lanes, 2 shards | 36 tricks under a cap of 0; capped analysts who keep asking; a capped program; every site killed and a disk of each lost, three times |
-| `splits` | facts at fixed times | `replace`, new tables, `ask`, `why` and `held` at the exact millisecond, with a site cut off; a replacement after every tally disk was emptied |
-| `interface` | no faults | 351 checks by an unfriendly client |
+[The check itself](../../lab/checks/README.md#the-scripted-check) is described beside its code.
 
 ## Promises and evidence
 
-[The latest runs](../journal/bugs/checks-from-outside-a-second-time.md) are of all 33 scenarios, with seed 803, on builds from 5acff63e to 489f12c3. Each has passed, one of them only after the check itself was changed. The rest of this section is older.
+[The latest runs](checks-from-outside-a-second-time.md) are of all 33 scenarios, with seed 803, on builds from 5acff63e to 489f12c3. Each has passed, one of them only after the check itself was changed. The rest of this section is older.
 
 At 3d495b83, with seed 1, nine scenarios ran, one at a time. `wall`, `writeoff`, `blinding`, `rolling` and `questions` passed. `rewrites` and `interface` failed on faults of the check, which are [mended](#what-it-found).
 `holiday` failed twice, since a site was never told that it may be switched off while programs kept being deployed. `growth` failed, since a replacement with an earlier text was refused after the schema had grown.
@@ -166,7 +96,7 @@ Earlier runs:
 - At 2450eedf, with seed 11 and a load of 190 to 255 on 32 cores, `twins`, `sharing`, `retention`, `priorities` and `lookback` did not heal within 60 s. A node then needed some 30 s to start.
   No answer was early or lost. Run again with that seed, at a load of 60 to 100, all five healed within 15 s.
 - At 5ba6de78, with seed 12, 13 of the 15 older scenarios were run, and passed.
-- [`bin/tallymark chaos --seconds 240 --spares --seed 12 --retain 60`](chaos.md) kept every promise at 02c4abcc, on 239,709 facts and 157,895 answers.
+- [`bin/tallymark chaos --seconds 240 --spares --seed 12 --retain 60`](../../docs/chaos.md) kept every promise at 02c4abcc, on 239,709 facts and 157,895 answers.
 
 A time limit that is missed while the load exceeds the number of cores is printed as inconclusive. That scenario has then not passed, and the check exits with 2.
 
@@ -188,14 +118,14 @@ and `retention` in 6, such as an answer that expires 1 ms early. It forges `prio
    Both pass at 08586f3.
 4. **A move did not end in 66 s**, with every node healthy, in `moves` at 7e40e26. The new twin was a node that had been leaving that shard, and had come back with an old disk.
    The move ended after that disk was emptied. The load was over 150, which may be the cause.
-   A twin did wait out a long rest after a slow checkpoint, which fits the record and [is mended](../journal/a-move-is-a-third-twin.md#a-move-that-did-not-end).
+   A twin did wait out a long rest after a slow checkpoint, which fits the record and [is mended](../a-move-is-a-third-twin.md#a-move-that-did-not-end).
 5. **Nodes can differ in a streamed answer from before a program's `start`.** In `burst` at e72a4ac9, with seed 21, two nodes gave one and the other two never did.
    The first form of `not-withdrawn` failed on it, and was then taught to excuse it. That hid a bug which could lose answers and halt every tally node.
-   It [is fixed](../journal/bugs/w1-a-withheld-derivation-hid-a-later-one.md), and the excuse is gone.
+   It [is fixed](w1-a-withheld-derivation-hid-a-later-one.md), and the excuse is gone.
 6. **A seal's need gave away a blinded value.** A depot's own negation, count or state could wait until `t + to_number(split_part(p, "é", 2))`, and the answer's need then showed that number.
    No ledger counted it, and a cap of 0 did not stop it. `blinding` failed on all four forms. They are now refused as `blinded-computed`.
 7. **The audit log had the source of each `ask`,** with the constants that it guessed at a private column. It now counts them, which `splits` checks.
-8. **A restart can get a program suspended for memory while the disk has room. This was [fixed later](../journal/bugs/n8-ordinary-programs-were-suspended.md).** In `spill`, a few seconds after tally nodes had restarted, both twins stopped one program:
+8. **A restart can get a program suspended for memory while the disk has room. This was [fixed later](n8-ordinary-programs-were-suspended.md).** In `spill`, a few seconds after tally nodes had restarted, both twins stopped one program:
    "the programs of a node may keep 12 MiB together in memory and on disk". No answer was wrong. With seed 42 it failed at 698166d6, at 381830cd without blinding, at ece61363 and at 7b21f22d.
    At 8012a839, from before all of the features above, it passed once on a quiet machine and failed once on a busy one. The scenario is unchanged.
    So is `backlog`, which fails in the same way at 381830cd with seed 51, with and without blinding, and also at a load of 13. It fails at 8012a839 too.
@@ -206,7 +136,7 @@ and `retention` in 6, such as an answer that expires 1 ms early. It forges `prio
 
 Removing a dead tally node took 67 s in the first run of `growth`, against 11 s for a live one, at a load of 88. No deadline is promised, but nothing can be replaced meanwhile.
 
-The first form of `blinding` wanted no values in the ledger of an analyst with a cap of 0. A crash adds an unused reservation, as [security.md](security.md#the-ledgers) says, so it now wants that only before the faults, and after them that more questions add nothing.
+The first form of `blinding` wanted no values in the ledger of an analyst with a cap of 0. A crash adds an unused reservation, as [security.md](../../docs/security.md#the-ledgers) says, so it now wants that only before the faults, and after them that more questions add nothing.
 That the analyst is shown nothing is checked throughout.
 
 Two checks of `interface` were changed, because the documented interface had changed. A symbol may now have 64 KiB, so the check sends that many bytes, and one more, where it sent 200,000.
@@ -217,7 +147,7 @@ A third has changed since. Another program's cursor could get 400 or all the ans
 One check was wrong and was replaced. It wanted `suspended` at once after a twin's disk was emptied, but the interface says that only when both twins have stopped
 the program. It now wants a stopped twin at once, `suspended` within 10 s, and no `progress` meanwhile.
 
-"Its state is lost" is excused in two cases, as in [faults.md](faults.md). One is in `quotas`, once facts have expired and both twins are emptied.
+"Its state is lost" is excused in two cases, as in [faults.md](../../docs/faults.md). One is in `quotas`, once facts have expired and both twins are emptied.
 The other is with every fact kept, from the loss of both twins' disks until 5 s after the fleet has healed, and only for want of what other shards had sent.
 The program must have resumed by then. A check that allowed only the first failed `twins`, on suspensions of a tenth of a second.
 
@@ -255,23 +185,6 @@ No mutant was removed, or lost a test that must catch it.
 | "a resume skips a millisecond too much", changed after 381830cd | As strict. Only a name in its quotation differs |
 | The fuzzer's `Bounded` | As strict. The limit is the same, and an excess that repeats always fails. A first excess was always excused, and now is only if a class was loaded |
 
-## What it does not check
-
-- The `offsite` limit, `residency`, a wrong blinding key, the cap on the whole fleet, restoring a version, `move-node`, `rebalance`, removing a spare, `/rows`, and `ask` or `why` once facts have expired.
-  The search of the tally nodes' files cannot see inside compressed blocks.
-- **Sign-in by OIDC**, `certify`, and what a stolen certificate can do. Traffic between nodes is not probed: only that a fleet with TLS keeps the other promises.
-- Which programs may say that their state is lost after two tally disks are, or that the two were twins. It trusts the reason that the node gives, and bounds only the time.
-- **That programs do share, and that lanes keep the critical one fast.** From outside it sees only that their answers are right. Its crowds are a hundred at most, not thousands.
-- That the estimates move local work to the shards unasked, that costly programs are set aside at a depot, and `/v1/stats/closes`.
-- Upgrades, and so stored plans that another build made. Estimates, the quota of each author, `salvage`, a restore of the catalog, and a site that goes on from an old backup.
-- Programs that are added, or change priority, after a write-off.
-- That facts expire only once two twins have saved their effects. It sees that rule only if a disk is lost in the moment in which it is broken.
-- The console, drafts, `/v1/fleet`, `/v1/counts`, the values of meters, the quotas on output and disk, and that a long outage holds a large program back without suspending it.
-- **Damage to a node that keeps running**, and the check of every block each 30 to 60 minutes. Every damaged node is restarted.
-- That removing or expiring frees disk space, and the death of the nodes that claim the newest copy of a lost catalog.
-- Power cuts (a kill leaves the page cache), a disk that is really full (a limit on file size stands in), clocks that jump,
-  one-way cuts, peak traffic, fleets of over four depots, and the promises about cost.
-
 ## An attack as an analyst, a scanner and a stranger
 
 Another model, which wrote none of the code attacked small fleets on loopback, through their ports alone: two or three depots, and two or four tally nodes with heaps of 512 MiB or 1 GiB.
@@ -282,7 +195,7 @@ a threshold near overflow gives no false answer, time literals work, `substr` ke
 
 | as | attack | what happened | now |
 | --- | --- | --- | --- |
-| analyst | a join of two scans with a `start`, and then a restart | The twins differed in which earlier answers they gave, and **every tally node halted** on a broken invariant | the first fix only excused the difference. [The cause is fixed now](../journal/bugs/w1-a-withheld-derivation-hid-a-later-one.md): `AnswersBeforeStartTest` |
+| analyst | a join of two scans with a `start`, and then a restart | The twins differed in which earlier answers they gave, and **every tally node halted** on a broken invariant | the first fix only excused the difference. [The cause is fixed now](w1-a-withheld-derivation-hid-a-later-one.md): `AnswersBeforeStartTest` |
 | analyst | 30 ordinary programs that keep all that they read | **Both tally nodes ran out of memory.** The separate limits of programs and arrangements came to 98% of the heap | bounded together: `KennelTest`. A first bound still lost one node. With a reserve as well, both lived in two runs of two |
 | analyst | 200 callers ask for 20 s who holds a critical `missing` back | Its `progress` stood still for the whole minute that we watched | fixed: `WaitingRepliesTest`. It was late by 1.1 s, once |
 | scanner | one scan with the clock 2^53 | No row left its arrangement again, and `missing` in the normal lane was suspended | fixed: `FutureScanTest` |
@@ -300,3 +213,8 @@ a threshold near overflow gives no false answer, time literals work, `substr` ke
 - **Scanners.** A million scans of one parcel, numbers beyond 64 bits, ill-formed Unicode, malformed closes and 10,000 closes in 6 s stopped nothing.
   Nor did 375 MiB of 64 KiB keys, although `progress` was up to 15 s late while they came.
 - **Strangers.** About 200 malformed messages to each port of a depot and a tally node, and 50 callers guessing tokens, ended no node and wrote no log line. TLS was not attacked.
+
+## Chaos on separate machines
+
+One run of `tallymark chaos --no-faults` had real power cuts, which drop every write that was not synced. It was on 381830cd, with `--seed 81 --depots 6 --seconds 300`, TLS and blinded parcels, on seven machines.
+Of its twelve cuts, four took every depot's machines at once, five every tally node's, and three one machine. All 17 checks held, over 286,460 acknowledged facts and 226,869 answers.
