@@ -7,6 +7,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Space;
+import dev.tallymark.storage.FileStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,12 +29,19 @@ import org.jspecify.annotations.Nullable;
 /** A disk in memory. It remembers how to undo each batch until that has been synced. */
 public final class FakeDisk {
   /** What a disk held at some moment. */
-  public record Copy(NavigableMap<byte[], byte[]> items) {}
+  public record Copy(
+      NavigableMap<byte[], byte[]> items, Optional<Map<FakeFiles.Name, byte[]>> files) {
+    /** Of its keys alone. Putting this back leaves its files as they are. */
+    public Copy(NavigableMap<byte[], byte[]> items) {
+      this(items, Optional.empty());
+    }
+  }
 
   private record Undo(byte[] key, byte @Nullable [] value) {}
 
   private final World world;
   private final RandomGenerator random;
+  private final FakeFiles files;
   private final Deque<List<Undo>> unsynced = new ArrayDeque<>();
   private NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
   private boolean checked = true;
@@ -62,11 +71,18 @@ public final class FakeDisk {
   FakeDisk(World world, RandomGenerator random) {
     this.world = world;
     this.random = random;
+    files =
+        new FakeFiles((world.seed() << 16) + world.machines().size(), () -> full, () -> freeBytes);
+  }
+
+  public FakeFiles files() {
+    return files;
   }
 
   public void setSyncMillis(long min, long max) {
     minSyncMillis = min;
     maxSyncMillis = max;
+    files.setMillis(min, max);
   }
 
   /** While it is full, a write ends the node, which the world then starts again. */
@@ -183,14 +199,14 @@ public final class FakeDisk {
   }
 
   public Copy copy() {
-    return new Copy(new TreeMap<>(items));
+    return new Copy(new TreeMap<>(items), Optional.of(files.durableCopy()));
   }
 
   /** What the worst power cut would leave. */
   public Copy durableCopy() {
     var copy = new TreeMap<>(items);
     unsynced.reversed().forEach(batch -> undo(batch, copy));
-    return new Copy(copy);
+    return new Copy(copy, Optional.of(files.durableCopy()));
   }
 
   /** A disk that reads as this one would after the worst power cut. It takes no writes. */
@@ -256,8 +272,13 @@ public final class FakeDisk {
     unsynced.clear();
   }
 
-  void replace(NavigableMap<byte[], byte[]> contents) {
-    items = new TreeMap<>(contents);
+  void empty() {
+    replace(new Copy(new TreeMap<>(Arrays::compareUnsigned), Optional.of(Map.of())));
+  }
+
+  void replace(Copy contents) {
+    items = new TreeMap<>(contents.items);
+    contents.files.ifPresent(files::replace);
     knownToBeCurrent = false;
     unsynced.clear();
     corrupt = false;
@@ -272,7 +293,13 @@ public final class FakeDisk {
   Disk open(Clock clock) {
     var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity, () -> freeBytes);
     scratch = fresh;
+    FileStore opened = files.open(clock);
     return new Disk() {
+      @Override
+      public FileStore files() {
+        return opened;
+      }
+
       @Override
       public boolean isChecked() {
         return checked;

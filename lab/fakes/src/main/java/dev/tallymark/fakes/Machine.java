@@ -12,12 +12,10 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -134,14 +132,14 @@ public final class Machine<T> {
   public void wipe() {
     running = null;
     world.count(Fault.EMPTY_DISK);
-    disk.replace(new TreeMap<>(Arrays::compareUnsigned));
+    disk.empty();
   }
 
   /** Ends the process and puts back a {@link FakeDisk#copy}. */
   public void restore(FakeDisk.Copy old) {
     running = null;
     world.count(Fault.OLD_DISK);
-    disk.replace(old.items());
+    disk.replace(old);
   }
 
   /** Timers, messages and calls wait until it resumes. Its clocks go on. */
@@ -181,7 +179,7 @@ public final class Machine<T> {
   private void diskFailed(Disk.Failure failure) {
     running = null;
     if (failure.kind() == Disk.Failure.Kind.CORRUPT) {
-      disk.replace(new TreeMap<>(Arrays::compareUnsigned));
+      disk.empty();
     }
     int failedStart = starts;
     world.after(

@@ -42,6 +42,7 @@ public final class World {
     }
   }
 
+  private final long seed;
   private final SplittableRandom random;
   private final FakeNetwork network;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -60,6 +61,7 @@ public final class World {
   public World(long seed) {
     var workerSeeds = new SplittableRandom(~seed);
     newWorkers = () -> new FakeWorkers(workerSeeds.nextLong());
+    this.seed = seed;
     random = new SplittableRandom(seed);
     network = new FakeNetwork(this, random.split());
   }
@@ -172,6 +174,10 @@ public final class World {
 
   public void count(Fault fault) {
     fired.merge(fault, 1L, Long::sum);
+  }
+
+  long seed() {
+    return seed;
   }
 
   void note(long value) {

@@ -1,5 +1,7 @@
 package dev.tallymark.node;
 
+import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,11 @@ public interface Disk {
 
   /** The log that the permit was for exists, so a later loss of the disks needs another. */
   default void usePermit() {}
+
+  /** Write-once files on the same disk. They are lost, or go back in time, along with its keys. */
+  default FileStore files() {
+    return new MemoryFiles();
+  }
 
   /** Room on the same disk for state that outgrows memory. */
   default Scratch scratch() {

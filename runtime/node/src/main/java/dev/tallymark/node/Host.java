@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Workers;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -34,6 +35,11 @@ public record Host(
   /** The cores that this state machine may borrow. */
   public Workers workers() {
     return threads.workers();
+  }
+
+  /** The top folder of its disk's write-once files. It calls back on this host's thread. */
+  public FileStore files() {
+    return disk.files();
   }
 
   /** The same host, and the same further threads, under that watchdog. */

@@ -1,7 +1,10 @@
 package dev.tallymark.storage;
 
-/** A file of the store is missing, or does not hold what was written to it. */
-public final class DamagedFile extends RuntimeException {
+/**
+ * A file of the store is missing, or does not hold what was written to it. It is an error, so that
+ * nothing takes it for the failure of the program that happened to read the file.
+ */
+public final class DamagedFile extends Error {
   private final transient StoredFile file;
 
   public DamagedFile(StoredFile file, String problem) {

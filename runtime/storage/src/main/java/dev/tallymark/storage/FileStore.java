@@ -3,15 +3,18 @@ package dev.tallymark.storage;
 import java.lang.foreign.MemorySegment;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A folder of write-once files. Any thread may create, write, map and hold files. The other calls
  * belong to the thread of the host that the folder came from.
  *
- * <p>A file is durable only after its {@link #sync}. Until then a power cut may lose or tear it.
+ * <p>A file is durable only after its {@link #sync}. Until then a restart may lose it or cut it
+ * short.
  *
- * <p>Writing never fails for lack of room. What the disk does not take stays in memory and can be
- * read as usual, and its sync waits for room. So ask {@link #room} before writing what can wait.
+ * <p>A write that the disk does not take throws the host's own exception. Do not catch it: the node
+ * starts again from its last checkpoint. So ask {@link #room} before writing what can wait.
  */
 public interface FileStore {
   /** Writes one file, from one thread at a time. */
@@ -43,9 +46,6 @@ public interface FileStore {
   /** A folder in this one. It exists while it has files. */
   FileStore folder(String name);
 
-  /** The names of the folders in this one, in order. */
-  List<String> folders();
-
   /** Begins a file with a new id. */
   Writer create();
 
@@ -62,8 +62,14 @@ public interface FileStore {
 
   Hold hold(Collection<StoredFile> files);
 
-  /** Calls back, later and on the host's thread, once these files are durable. */
-  void sync(Collection<StoredFile> files, Runnable done);
+  /** Calls back, later, once these files are durable, with those that are missing or cut short. */
+  void sync(Collection<StoredFile> files, Consumer<List<StoredFile>> done);
+
+  /** Reads these files whole on another thread, and calls back with those that are damaged. */
+  void check(Collection<StoredFile> files, Consumer<List<StoredFile>> done);
+
+  /** Reads the ranges on another thread, and calls back with their bytes, unless a file is gone. */
+  void read(List<FileRange> ranges, Consumer<Optional<byte[]>> done);
 
   /** The finished files of this folder, whole or not, in the order of their ids. */
   List<StoredFile> list();
@@ -71,6 +77,6 @@ public interface FileStore {
   /** Deletes the file if it exists, as soon as nothing holds it. */
   void delete(StoredFile file);
 
-  /** The bytes that the disk still takes. It is negative while files wait in memory for room. */
+  /** The bytes that the disk still takes. */
   long room();
 }

@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Files on the heap, for evaluations that have no disk. A sync calls back at once. */
@@ -19,24 +21,16 @@ public final class MemoryFiles implements FileStore {
   private final Holds holds = new Holds(this, files::remove);
   private long lastId;
 
-  /** A read-only copy of the bytes, aligned as {@link #map} promises. */
+  /** A copy of the bytes, aligned as {@link #map} promises. */
   public static MemorySegment aligned(byte[] bytes) {
     return MemorySegment.ofArray(new long[Math.ceilDiv(bytes.length, Long.BYTES)])
         .asSlice(0, bytes.length)
-        .copyFrom(MemorySegment.ofArray(bytes))
-        .asReadOnly();
+        .copyFrom(MemorySegment.ofArray(bytes));
   }
 
   @Override
   public synchronized MemoryFiles folder(String name) {
     return folders.computeIfAbsent(name, _ -> new MemoryFiles());
-  }
-
-  @Override
-  public synchronized List<String> folders() {
-    return folders.keySet().stream()
-        .filter(name -> !folder(name).list().isEmpty() || !folder(name).folders().isEmpty())
-        .toList();
   }
 
   @Override
@@ -52,7 +46,7 @@ public final class MemoryFiles implements FileStore {
 
   /** Sets a file's contents, whatever its name says of them. Tests damage files with it. */
   public synchronized void put(StoredFile file, byte[] contents) {
-    files.put(file, aligned(contents));
+    files.put(file, aligned(contents).asReadOnly());
     holds.revive(file);
   }
 
@@ -71,8 +65,32 @@ public final class MemoryFiles implements FileStore {
   }
 
   @Override
-  public void sync(Collection<StoredFile> synced, Runnable done) {
-    done.run();
+  public void sync(Collection<StoredFile> synced, Consumer<List<StoredFile>> done) {
+    done.accept(synced.stream().filter(file -> !isPresent(file)).toList());
+  }
+
+  @Override
+  public void check(Collection<StoredFile> checked, Consumer<List<StoredFile>> done) {
+    done.accept(
+        checked.stream().filter(file -> !isPresent(file) || !file.matches(map(file))).toList());
+  }
+
+  @Override
+  public void read(List<FileRange> ranges, Consumer<Optional<byte[]>> done) {
+    var bytes = new ByteArrayOutputStream();
+    for (FileRange range : ranges) {
+      if (!isPresent(range.file())) {
+        done.accept(Optional.empty());
+        return;
+      }
+      bytes.writeBytes(
+          map(range.file()).asSlice(range.offset(), range.length()).toArray(ValueLayout.JAVA_BYTE));
+    }
+    done.accept(Optional.of(bytes.toByteArray()));
+  }
+
+  private synchronized boolean isPresent(StoredFile file) {
+    return files.get(file) instanceof MemorySegment contents && contents.byteSize() == file.bytes();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.server.host.Store;
+import dev.tallymark.storage.FileStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public record UnsyncedDisk(Store store) implements Disk {
   @Override
   public void write(Batch batch) {
     store.write(batch);
+  }
+
+  @Override
+  public FileStore files() {
+    return store.files(Runnable::run);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
+import dev.tallymark.storage.FileStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -96,6 +97,11 @@ final class GroupCommitDisk implements Disk {
   @Override
   public void usePermit() {
     store.usePermit();
+  }
+
+  @Override
+  public FileStore files() {
+    return store.files(nodeThread);
   }
 
   @Override

@@ -10,12 +10,14 @@ import dev.tallymark.node.Scratch;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.server.config.PermitFile;
+import dev.tallymark.storage.FileStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class RocksStore implements Store {
 
   private final WriteCounter counter;
   private final MappedScratch scratch;
+  private final MappedFiles files;
   private final PurgeSchedule purges;
   private final Pace pace = new Pace();
   private final Litter litter = new Litter();
@@ -65,6 +68,7 @@ final class RocksStore implements Store {
   private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
     scratch = new MappedScratch(directory);
+    files = new MappedFiles(directory);
     purges = new PurgeSchedule(directory, settings.purgeMillis());
     this.options = options;
     this.db = db;
@@ -380,6 +384,11 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public FileStore files(Executor hostThread) {
+    return files.on(hostThread);
+  }
+
+  @Override
   public Scratch scratch() {
     return scratch;
   }
@@ -388,6 +397,7 @@ final class RocksStore implements Store {
   public void close() {
     damaged.forEach(DamagedDirectory::close);
     scratch.close();
+    files.close();
     db.close();
     if (syncMark != null) {
       syncMark.close();

@@ -6,8 +6,11 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
+import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.MemoryFiles;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A store with calls that block. Any of them may throw a {@link Failure}. */
@@ -107,6 +110,11 @@ public interface Store extends AutoCloseable {
   }
 
   default void usePermit() {}
+
+  /** Its write-once files, which call back on that thread. They end with the store. */
+  default FileStore files(Executor hostThread) {
+    return new MemoryFiles();
+  }
 
   /** It ends with the store. */
   default Scratch scratch() {

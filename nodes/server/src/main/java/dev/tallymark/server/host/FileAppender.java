@@ -1,0 +1,96 @@
+package dev.tallymark.server.host;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.StoredFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** Writes one write-once file, under a name that the next start deletes. */
+final class FileAppender implements FileStore.Writer {
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private final MappedFiles all;
+  private final FileFolder folder;
+  private final long id;
+  private final Path path;
+  private final FileChannel channel;
+  private final CRC32C sum = new CRC32C();
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int buffered;
+  private long size;
+  private boolean finished;
+
+  FileAppender(MappedFiles all, FileFolder folder, long id) {
+    this.all = all;
+    this.folder = folder;
+    this.id = id;
+    path = folder.unsyncedPath();
+    try {
+      channel = FileChannel.open(path, CREATE_NEW, WRITE);
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+  }
+
+  @Override
+  public void append(MemorySegment bytes) {
+    for (long at = 0; at < bytes.byteSize(); ) {
+      int length = (int) Math.min(buffer.length - buffered, bytes.byteSize() - at);
+      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, at, buffer, buffered, length);
+      at += length;
+      buffered += length;
+      if (buffered == buffer.length) {
+        flush();
+      }
+    }
+    size += bytes.byteSize();
+  }
+
+  @Override
+  public long size() {
+    return size;
+  }
+
+  @Override
+  public StoredFile finish() {
+    flush();
+    finished = true;
+    close();
+    var file = new StoredFile(id, size, (int) sum.getValue());
+    folder.finished(file, path);
+    return file;
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+      if (!finished) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+  }
+
+  private void flush() {
+    sum.update(buffer, 0, buffered);
+    try {
+      for (var rest = ByteBuffer.wrap(buffer, 0, buffered); rest.hasRemaining(); ) {
+        all.wrote(channel.write(rest));
+      }
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+    buffered = 0;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.storage.FileStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The write-once files of one open store. They lie in RocksDB's own directory, so whatever moves,
+ * replaces or sets aside a store takes them along with the checkpoints that name them. A folder is
+ * the start of their names.
+ */
+public final class MappedFiles implements AutoCloseable {
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Path directory;
+  private final Map<String, FileFolder> folders = new TreeMap<>();
+
+  /** A thread for each task, so that one lane's large sync never holds up another's small one. */
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("files-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  private final AtomicLong room = new AtomicLong();
+  private volatile long lookAt = System.nanoTime();
+  private boolean listed;
+
+  /** It touches nothing until a folder is asked for. */
+  public MappedFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  /** The top folder, which calls back on that thread. */
+  public FileStore on(Executor hostThread) {
+    return new HostFiles(this, "", hostThread);
+  }
+
+  /** A thread that reads a file afterwards gets an exception. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    threads.close();
+    all().forEach(FileFolder::close);
+  }
+
+  synchronized FileFolder folder(String prefix) {
+    listOnce();
+    return known(prefix);
+  }
+
+  private synchronized List<FileFolder> all() {
+    return List.copyOf(folders.values());
+  }
+
+  Path directory() {
+    return directory;
+  }
+
+  Executor threads() {
+    return threads;
+  }
+
+  long room() {
+    if (System.nanoTime() - lookAt >= 0) {
+      room.set(directory.toFile().getUsableSpace());
+      lookAt = System.nanoTime() + LOOK_NANOS;
+    }
+    return Math.max(0, room.get());
+  }
+
+  void wrote(long bytes) {
+    room.addAndGet(-bytes);
+  }
+
+  private FileFolder known(String prefix) {
+    return folders.computeIfAbsent(prefix, _ -> new FileFolder(this, prefix));
+  }
+
+  private void listOnce() {
+    if (listed) {
+      return;
+    }
+    try {
+      for (String name : RocksPlace.namesIn(directory)) {
+        if (FileName.isUnsynced(name)) {
+          Files.deleteIfExists(directory.resolve(name));
+        }
+        FileName.parse(name).ifPresent(found -> known(found.prefix()).found(found.file()));
+      }
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+    listed = true;
+  }
+}
