@@ -40,6 +40,9 @@ public final class Bench {
   /** By this second the depots close by their own clocks, if they are to. */
   private static final long HANDED_OVER = 6;
 
+  /** The check of more can take minutes, so their figures are also printed before it. */
+  private static final int PROGRAMS_OF_A_QUICK_CHECK = 100;
+
   private final Settings settings;
   private final Cluster cluster;
   private final EarlierRuns earlierRuns;
@@ -105,14 +108,7 @@ public final class Bench {
       var _ = start(() -> timetable.offsets().follow(control, cluster.sites(), () -> over));
       Timetable.sleepUntil(timetable.second(HANDED_OVER));
     }
-    analysts.deploy(named);
-    await(
-        "backfill",
-        Timetable.now() + settings.patienceSeconds() * Timetable.SECOND,
-        () ->
-            playing.isDone()
-                || analysts.everyone().stream()
-                    .allMatch(one -> one.live().isPresent() || one.stopped().isPresent()));
+    BurstReport burst = deployAndBackfill(playing);
     List<EarlierRuns.Layer> peak = addPeak();
     timetable.warmUp();
     System.err.println("measuring from " + Instant.ofEpochMilli(timetable.measuredFrom() / 1000));
@@ -152,6 +148,7 @@ public final class Bench {
         recovering.isPresent() ? Optional.of(recovering.get().get()) : Optional.empty();
     var measured =
         new Measured(
+            burst,
             first.get(),
             last.get(),
             clientCores.get(),
@@ -166,7 +163,32 @@ public final class Bench {
     return judge(measured, end);
   }
 
+  private BurstReport deployAndBackfill(Future<?> playing) throws InterruptedException {
+    Meter before = Meter.read(control, cluster);
+    long begun = Timetable.now();
+    analysts.deploy(named);
+    tell("deployed");
+    await(
+        "backfill",
+        Timetable.now() + settings.patienceSeconds() * Timetable.SECOND,
+        () ->
+            playing.isDone()
+                || analysts.everyone().stream()
+                    .allMatch(one -> one.live().isPresent() || one.stopped().isPresent()));
+    long ended = Timetable.now();
+    BurstReport burst =
+        BurstReport.of(
+            begun, ended, analysts.everyone(), before, Meter.read(control, cluster), this::isAtHub);
+    System.err.println(burst.text());
+    return burst;
+  }
+
+  private boolean isAtHub(Cluster.Node node) {
+    return node.depot().equals(Optional.of(cluster.depots().getFirst()));
+  }
+
   private record Measured(
+      BurstReport burst,
       Meter first,
       Meter last,
       double clientCores,
@@ -184,18 +206,26 @@ public final class Bench {
   private Report judge(Measured measured, long end)
       throws IOException, InterruptedException, ExecutionException, SQLException {
     var judge = new CrowdJudge(run, analysts.everyone(), waits);
+    analysts.everyone().forEach(waits::finish);
+    if (analysts.everyone().size() > PROGRAMS_OF_A_QUICK_CHECK) {
+      report(measured, judge).figures().forEach(line -> System.err.println("unchecked | " + line));
+    }
     judge.check(sample, history, end);
-    Optional<String> hub = Optional.of(cluster.depots().getFirst());
+    return report(measured, judge);
+  }
+
+  private Report report(Measured measured, CrowdJudge judge) {
     var fleet =
         new FleetReport(
             measured.census,
             settings.wallClock() ? Optional.of(timetable.offsets().text()) : Optional.empty(),
             judge.backfills(),
+            Optional.of(measured.burst),
             waits.progress(),
             judge.stopped(),
             measured.behind,
             judge.crowd(settings.crowd().map(Crowd::programs).orElse(0), analysts.deploying()),
-            Optional.of(measured.costOf(node -> node.depot().equals(hub))),
+            Optional.of(measured.costOf(this::isAtHub)),
             measured.clientCores,
             measured.footprint,
             measured.growth,
@@ -279,6 +309,11 @@ public final class Bench {
             .filter(one -> one.role() == Analyst.Role.NAMED)
             .map(this::lagOf)
             .collect(Collectors.joining(", ")));
+    waits
+        .progress()
+        .forEach(
+            (group, spread) ->
+                System.err.println(Report.row("  so far, progress: " + group, spread)));
   }
 
   private String lagOf(Analyst analyst) {

@@ -42,7 +42,7 @@ final class CrowdJudge {
       run.recordStatics(history.rest());
       sample.writeHistory(ledger, history.until());
     }
-    everyone.forEach(waits::finish);
+
     var unchecked = new ConcurrentLinkedQueue<>(everyone);
     unchecked.removeIf(one -> one.terms().isEmpty() || !sample.decidesSomeOf(one.program()));
     long closed = run.settings().wallClock() ? end : timetable.through(timetable.lastClose());

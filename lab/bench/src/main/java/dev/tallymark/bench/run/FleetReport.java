@@ -26,6 +26,7 @@ public record FleetReport(
     Census census,
     Optional<String> clocks,
     Map<String, Optional<Double>> backfillSeconds,
+    Optional<BurstReport> burst,
     Map<String, Report.Spread> progress,
     List<String> stopped,
     List<String> behind,

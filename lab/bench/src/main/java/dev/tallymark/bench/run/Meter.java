@@ -81,6 +81,16 @@ record Meter(Map<Cluster.Node, Reading> readings) {
         .sum();
   }
 
+  /** How much a counter has grown at those nodes that gave both readings and did not restart. */
+  long growthSince(Meter earlier, String name, Predicate<Cluster.Node> which) {
+    Predicate<Cluster.Node> steady =
+        which
+            .and(readings::containsKey)
+            .and(earlier.readings::containsKey)
+            .and(node -> rate(earlier, node, name) >= 0);
+    return total(name, steady) - earlier.total(name, steady);
+  }
+
   private double rate(Meter earlier, Cluster.Node node, String name) {
     Reading first = requireNonNull(earlier.readings.get(node));
     Reading last = requireNonNull(readings.get(node));

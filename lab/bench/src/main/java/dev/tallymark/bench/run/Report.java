@@ -129,7 +129,8 @@ public record Report(
         .writeValueAsString(this);
   }
 
-  public String text() {
+  /** Before the check, these lack the waits of streamed answers and of those that never came. */
+  List<String> figures() {
     var lines = new ArrayList<String>();
     lines.add(
         "%d depots, %d tally nodes, %d shards, seed %d, %d facts/s asked and %d acked, for %d s"
@@ -174,6 +175,16 @@ public record Report(
         "depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
     lines.add("tally: " + tallyNodes.text());
     lines.addAll(fleet.lines());
+    fleet.burst().ifPresent(burst -> burst.text().lines().forEach(lines::add));
+    fleet
+        .burst()
+        .filter(_ -> settings.history().millis() > 0)
+        .ifPresent(burst -> lines.add(burst.textPerFact(fleet.census(), Math.min(2, tallies))));
+    return lines;
+  }
+
+  public String text() {
+    List<String> lines = figures();
     programs.forEach(
         (name, outcome) -> {
           if (!outcome.verdict.isRight()) {

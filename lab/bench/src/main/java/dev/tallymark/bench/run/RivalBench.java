@@ -88,6 +88,7 @@ public final class RivalBench {
     List<String> behind = behind(through);
     Rival.Tiers<Footprint.Role> footprint = rival.footprint();
     var judge = new CrowdJudge(run, everyone, waits);
+    everyone.forEach(waits::finish);
     judge.check(sample, history, end);
     long from = settings.history().from();
     var fleet =
@@ -95,6 +96,7 @@ public final class RivalBench {
             rival.census(end - from),
             Optional.empty(),
             Map.of(),
+            Optional.empty(),
             waits.progress(),
             List.of(),
             behind,
