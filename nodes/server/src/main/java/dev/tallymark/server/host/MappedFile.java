@@ -47,7 +47,10 @@ final class MappedFile {
         arena = Arena.ofShared();
         mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, name.bytes(), arena);
       } catch (IOException e) {
-        throw isDamage(e) ? new DamagedFile(name, "cannot be read: " + e) : RocksStore.failure(e);
+        if (isDamage(e)) {
+          throw new DamagedFile(name, "cannot be read: " + e);
+        }
+        throw RocksStore.failure(e);
       }
     }
     return mapped;
