@@ -22,7 +22,7 @@ final class FakeScratch implements Scratch {
   }
 
   @Override
-  public Optional<MemorySegment> take() {
+  public synchronized Optional<MemorySegment> take() {
     if (roomBytes() < Pages.pageBytes()) {
       return Optional.empty();
     }
@@ -32,7 +32,7 @@ final class FakeScratch implements Scratch {
   }
 
   @Override
-  public void give(MemorySegment page) {
+  public synchronized void give(MemorySegment page) {
     Invariant.check(out.remove(page), "a page is given back once");
     // So that whoever still reads it is found out.
     page.fill((byte) 0x5A);
@@ -48,7 +48,7 @@ final class FakeScratch implements Scratch {
     return freeBytes.getAsLong();
   }
 
-  long bytes() {
+  synchronized long bytes() {
     return out.size() * Pages.pageBytes();
   }
 }

@@ -28,6 +28,12 @@ public final class FakeWorkers implements Workers {
     return count;
   }
 
+  /** Simulated fleets are small, so each job is a task. */
+  @Override
+  public int tasksFor(int jobs, int perTask) {
+    return jobs;
+  }
+
   @Override
   public void run(int tasks, Task task) {
     Invariant.check(!running, "a task starts no phase");

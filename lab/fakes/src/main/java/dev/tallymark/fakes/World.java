@@ -120,7 +120,7 @@ public final class World {
   }
 
   /** Runs a task that belongs to no machine. */
-  public void after(long millis, Runnable task) {
+  public synchronized void after(long millis, Runnable task) {
     events.add(new Event(now + Math.clamp(millis, 0, Long.MAX_VALUE / 2), scheduled++, task));
   }
 

@@ -6,6 +6,7 @@ import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.storage.DamagedFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -133,6 +134,8 @@ public final class Leash {
       }
       weigh(stateBytes + engine.stateBytes());
       return Optional.of(engine);
+    } catch (DamagedFile notItsFault) {
+      throw notItsFault;
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return Optional.empty();
@@ -217,6 +220,8 @@ public final class Leash {
     boolean done;
     try {
       done = watchdog.watch(mark, stateBytes, step);
+    } catch (DamagedFile notItsFault) {
+      throw notItsFault;
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return false;
@@ -335,10 +340,13 @@ public final class Leash {
 
   /** From any thread. The first reason stays. */
   public void stop(String reason) {
-    if (stopped == null) {
+    synchronized (this) {
+      if (stopped != null) {
+        return;
+      }
       stopped = reason;
-      wake.run();
     }
+    wake.run();
   }
 
   /** It is stopped, and the heap of an engine that is dropped must be free before its release. */

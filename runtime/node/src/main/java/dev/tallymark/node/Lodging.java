@@ -43,7 +43,7 @@ final class Lodging {
     return new Room(heapBytes, maySpill);
   }
 
-  /** The pages of one program. For its own thread. */
+  /** The pages of one program. For one thread at a time. */
   final class Room implements Pages {
     private final LongSupplier allOnHeap;
     private final BooleanSupplier maySpill;

@@ -1,5 +1,8 @@
 package dev.tallymark.storage;
 
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The cores that one state machine may borrow for a phase of its turn. Only that machine's thread
  * calls {@link #run}, and a task never does.
@@ -20,6 +23,11 @@ public interface Workers {
     void run(int task, int worker);
   }
 
+  @FunctionalInterface
+  interface Job<T, R> {
+    R apply(T item, int worker);
+  }
+
   /** How many tasks may run at once. It never changes. */
   int count();
 
@@ -29,4 +37,29 @@ public interface Workers {
    * and the caller gets the exception once none is running.
    */
   void run(int tasks, Task task);
+
+  /**
+   * Into how many tasks some small jobs are best divided.
+   *
+   * @param perTask so many are worth the waking of a thread
+   */
+  default int tasksFor(int jobs, int perTask) {
+    return Math.ceilDiv(jobs, perTask);
+  }
+
+  /** The results are in the order of the items. See {@link #tasksFor}. */
+  default <T, R> List<R> map(List<T> items, int perTask, Job<T, R> job) {
+    int tasks = tasksFor(items.size(), perTask);
+    @SuppressWarnings("unchecked") // The array is seen only as a list.
+    R[] results = (R[]) new Object[items.size()];
+    run(
+        tasks,
+        (task, worker) -> {
+          int end = (int) ((task + 1L) * results.length / tasks);
+          for (int i = (int) ((long) task * results.length / tasks); i < end; i++) {
+            results[i] = job.apply(items.get(i), worker);
+          }
+        });
+    return Arrays.asList(results);
+  }
 }

@@ -18,6 +18,8 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.Workers;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arrangements of one twin, and the programs that read them. Memory follows the facts, and not
@@ -48,6 +51,9 @@ public final class Arrangements {
   /** A resting program may sift about a thousand new rows without being woken. */
   private static final long POLL_FUEL = 1_000;
 
+  /** Most polls take a few microseconds. */
+  private static final int POLLS_A_TASK = 32;
+
   /** Rows leave the disk only after a checkpoint, and once the store has compacted them away. */
   private static final long DISK_SETTLING_MILLIS = 120_000;
 
@@ -58,7 +64,11 @@ public final class Arrangements {
   private final Host host;
   private final ArrangementStore store;
   private final RowIntake intake;
-  private final RowBatch batch;
+  private final ArrangementLimits limits;
+
+  /** By worker, once that has needed one. */
+  private final @Nullable RowBatch[] batches;
+
   private final TreeMap<Long, List<ArrangementReader>> byProgram = new TreeMap<>();
 
   /** What each table read when the checkpoint began that is being written, or was restored. */
@@ -88,7 +98,8 @@ public final class Arrangements {
     store =
         new ArrangementStore(schema, host.disk(), prefix, memory, limits, host.random().nextLong());
     intake = new RowIntake(store);
-    batch = new RowBatch(limits);
+    this.limits = limits;
+    batches = new RowBatch[workers().count()];
   }
 
   /** Its side toward the depots. */
@@ -134,7 +145,7 @@ public final class Arrangements {
         .map(
             inner -> {
               var engine =
-                  new ArrangedEngine(wiring, inner, batch, host.clock()::wallMillis, owner);
+                  new ArrangedEngine(wiring, inner, batchOf(0), host.clock()::wallMillis, owner);
               for (ArrangedInput input : engine.inputs()) {
                 String relation = input.read().relation();
                 var name = new ArrangementReader.Name(planned.id(), stage, relation);
@@ -151,6 +162,19 @@ public final class Arrangements {
               }
               return engine;
             });
+  }
+
+  /** Those that may read the arrangements at once, between appends. */
+  public Workers workers() {
+    return Workers.ALONE; // host.workers(), once reading an arrangement changes nothing in it
+  }
+
+  /** The working memory that an engine must use on that worker. */
+  public RowBatch batchOf(int worker) {
+    if (batches[worker] == null) {
+      batches[worker] = new RowBatch(limits);
+    }
+    return requireNonNull(batches[worker]);
   }
 
   public void remove(long program) {
@@ -171,15 +195,7 @@ public final class Arrangements {
    * must be called before they are taken to have finished a cut that covers those rows.
    */
   public void poll() {
-    for (SharedArrangement grown : intake.takeGrown()) {
-      for (ArrangementReader reader : grown.readers) {
-        // A program that is busy may be so in another stage, and this one must not sleep on.
-        if (reader.input.hasNewRows()
-            && (!reader.owner.isAtRest() || reader.owner.poll(reader.engine, POLL_FUEL))) {
-          reader.owner.wake();
-        }
-      }
-    }
+    pollReaders();
     store.makeRoom();
     if (store.isOutOfMemory()) {
       suspendSome(
@@ -190,6 +206,40 @@ public final class Arrangements {
         && suspendSome("the rows of its window would fill the disk of a tally node")) {
       diskSettlesAt = host.clock().steadyMillis() + DISK_SETTLING_MILLIS;
     }
+  }
+
+  private void pollReaders() {
+    var resting = new Long2ObjectLinkedOpenHashMap<List<ArrangementReader>>();
+    for (SharedArrangement grown : intake.takeGrown()) {
+      for (ArrangementReader reader : grown.readers) {
+        if (!reader.input.hasNewRows()) {
+          continue;
+        }
+        if (reader.owner.isAtRest()) {
+          resting.computeIfAbsent(reader.name.program(), _ -> new ArrayList<>(2)).add(reader);
+        } else {
+          // A program that is busy may be so in another stage, and this one must not sleep on.
+          reader.owner.wake();
+        }
+      }
+    }
+    var programs = new ArrayList<>(resting.values());
+    List<Boolean> haveWork = workers().map(programs, POLLS_A_TASK, this::pollProgram);
+    for (int i = 0; i < programs.size(); i++) {
+      if (haveWork.get(i)) {
+        programs.get(i).getFirst().owner.wake();
+      }
+    }
+  }
+
+  private boolean pollProgram(List<ArrangementReader> readers, int worker) {
+    for (ArrangementReader reader : readers) {
+      reader.engine.useBatch(batchOf(worker));
+      if (reader.input.hasNewRows() && reader.owner.poll(reader.engine, POLL_FUEL)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Moves readers to better arrangements, and lets go of what nobody can read any more. */

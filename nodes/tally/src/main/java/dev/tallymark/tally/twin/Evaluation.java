@@ -21,16 +21,21 @@ import dev.tallymark.tally.exchange.StageCuts;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
-/** One program on one twin: an engine for each of the plan's stages after the depots'. */
+/**
+ * One program on one twin: an engine for each of the plan's stages after the depots'. One worker at
+ * a time may {@link #work} on it or {@link #poll} it, which changes nothing else of the twin.
+ */
 final class Evaluation implements InputOwner {
-  /** Takes what leaves a stage. */
+  /** Is told, on any worker, that tuples wait for {@link #sendOn}. */
   interface Outlet {
-    void accept(Planned planned, Item.Derived item);
+    void expect(Evaluation sender);
   }
 
   /** Whoever gives it its turns. */
@@ -55,6 +60,7 @@ final class Evaluation implements InputOwner {
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
+  private List<Item.Derived> unsent = new ArrayList<>();
   private long backlog;
   private long ballast;
   private long weighAt;
@@ -93,7 +99,10 @@ final class Evaluation implements InputOwner {
           leash.metered(
               (send, tuple) -> {
                 passed.sent(send);
-                outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple));
+                if (unsent.isEmpty()) {
+                  outlet.expect(this);
+                }
+                unsent.add(new Item.Derived(planned.id(), stage, send, tuple));
               });
       Arrangements.EngineMaker maker =
           setup ->
@@ -121,6 +130,13 @@ final class Evaluation implements InputOwner {
 
   Planned planned() {
     return planned;
+  }
+
+  /** Hands over what has left its stages, in order. */
+  void sendOn(BiConsumer<Planned, Item.Derived> receiver) {
+    List<Item.Derived> items = unsent;
+    unsent = new ArrayList<>();
+    items.forEach(item -> receiver.accept(planned, item));
   }
 
   void take(Item.Derived item) {
@@ -247,10 +263,13 @@ final class Evaluation implements InputOwner {
 
   /** Works for a while, and says whether it has come to rest with these cuts finished. */
   @SuppressWarnings("ReferenceEquality") // A new cut is a new object.
-  boolean work(StageCuts cuts) {
+  boolean work(StageCuts cuts, int worker) {
     boolean done = true;
     for (var entry : stages.entrySet()) {
       TallyStage stage = entry.getValue();
+      if (stage.engine() instanceof ArrangedEngine arranged) {
+        arranged.useBatch(arrangements.batchOf(worker));
+      }
       Cut before = stage.finished();
       done &= stage.work(leash, cuts.at(entry.getKey()));
       finishedMore |= stage.finished() != before;
@@ -271,6 +290,11 @@ final class Evaluation implements InputOwner {
     rested |= done;
     resting = done;
     return done;
+  }
+
+  /** Whether it has yet to work through its first cut. */
+  boolean isNew() {
+    return !stages.isEmpty() && stages.firstEntry().getValue().finished() == null;
   }
 
   /** Whether it has been at rest since this was last asked. */

@@ -13,17 +13,21 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.Workers;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -60,9 +65,15 @@ final class Evaluations {
 
   private static final long WORK_A_MENTION = 100;
 
+  /** Asking a resting program what it waits for takes a microsecond or two. */
+  private static final int QUESTIONS_A_TASK = 128;
+
+  private record Slice(Evaluation evaluation, long work) {}
+
   private final Function<Deployment, Planned> plans;
   private final Evaluation.Outlet outlet;
-  private final TreeMap<Long, Evaluation> running = new TreeMap<>();
+  private final Long2ObjectMap<Evaluation> running = new Long2ObjectOpenHashMap<>();
+  private final TreeMap<Long, Evaluation> oldestFirst = new TreeMap<>();
   private final TreeMap<Long, Suspended> suspended = new TreeMap<>();
   private final Map<Long, Meters> lastMeters = new HashMap<>();
 
@@ -70,8 +81,10 @@ final class Evaluations {
   private final Set<Long> lostAnswers = new TreeSet<>();
 
   /** Those that may have something to do. A turn visits no others. */
-  private final RunQueue awake =
-      new RunQueue(id -> requireNonNull(running.get(id)).program().author(), this::isBusy);
+  private final RunQueue awake;
+
+  /** By worker, the slices that it has given in this turn. */
+  private final List<List<Slice>> slices;
 
   private final Set<Evaluation> backlogged = new LinkedHashSet<>();
   private final Sleepers sleepers = new Sleepers();
@@ -88,10 +101,12 @@ final class Evaluations {
   private final Arrangements arrangements;
   private final ExtractRouter extracts = new ExtractRouter();
   private final Kennel kennel;
+  private final Workers workers;
   private final Clock clock;
   private final BooleanSupplier closesByClock;
   private final Runnable again;
   private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
+  private Present present = new Present(List.of());
   private long version;
   private boolean changed = true;
 
@@ -114,6 +129,11 @@ final class Evaluations {
     this.closesByClock = closesByClock;
     this.again = again;
     this.outlet = outlet;
+    workers = arrangements.workers();
+    awake =
+        new RunQueue(
+            workers, id -> requireNonNull(running.get(id)).program().author(), this::isBusy);
+    slices = Stream.<List<Slice>>generate(ArrayList::new).limit(workers.count()).toList();
   }
 
   Arrangements arrangements() {
@@ -125,11 +145,11 @@ final class Evaluations {
   }
 
   ProgramSet ids() {
-    return ProgramSet.of(running.keySet());
+    return ProgramSet.of(oldestFirst.keySet());
   }
 
   Collection<Evaluation> all() {
-    return running.values();
+    return oldestFirst.values();
   }
 
   Optional<Evaluation> get(long program) {
@@ -206,15 +226,31 @@ final class Evaluations {
   void sealed(Mostly<StageCuts> newer) {
     arrangements.poll();
     changed = true;
-    for (long program : unfiled) {
-      atRest(program).ifPresent(evaluation -> sleepers.file(program, evaluation.dues()));
-    }
+    askResting(unfiled, Evaluation::dues, (one, dues) -> sleepers.file(one.program().id(), dues));
     unfiled.clear();
-    for (long program : sleepers.reachedBy(newer)) {
-      atRest(program).filter(one -> one.awaits(newer.of(program))).ifPresent(this::rouse);
-    }
+    askResting(
+        sleepers.reachedBy(newer),
+        one -> one.awaits(newer.of(one.program().id())),
+        (one, awaits) -> {
+          if (awaits) {
+            rouse(one);
+          }
+        });
     inputs = newer;
+    present = new Present(newer.values());
     uncut.clear();
+  }
+
+  /**
+   * Asks those of the programs that are at rest, on the workers, and takes the replies in order.
+   */
+  private <T> void askResting(
+      Collection<Long> programs, Function<Evaluation, T> question, BiConsumer<Evaluation, T> take) {
+    List<Evaluation> asked = programs.stream().flatMap(id -> atRest(id).stream()).toList();
+    List<T> replies = workers.map(asked, QUESTIONS_A_TASK, (one, _) -> question.apply(one));
+    for (int i = 0; i < asked.size(); i++) {
+      take.accept(asked.get(i), replies.get(i));
+    }
   }
 
   /** The cuts for which each program has sent all that follows. */
@@ -255,8 +291,13 @@ final class Evaluations {
    * @param backedUp the programs that must wait until some of their answers have been disclosed
    */
   boolean work(boolean crowded, LongPredicate backedUp) {
-    return awake.turn(
-        program -> (!crowded || !mustWait(program)) && !backedUp.test(program), this::slice);
+    LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
+    boolean more = awake.turn(mayRun, this::slice);
+    for (List<Slice> given : slices) {
+      given.forEach(this::afterSlice);
+      given.clear();
+    }
+    return more;
   }
 
   /** There is something new to state, though no engine has moved. */
@@ -445,6 +486,7 @@ final class Evaluations {
     running.put(
         id,
         new Evaluation(planned, leash, ticks, outlet, saved, arrangements, extracts, new Keeper()));
+    oldestFirst.put(id, running.get(id));
     if (ticks.stepsAheadOfLaterStages()) {
       stepping.add(id);
     }
@@ -467,27 +509,40 @@ final class Evaluations {
     if (evaluation.backlog() > 0) {
       backlogged.add(evaluation);
     }
-    if (awake.add(program)) {
-      evaluation.sleptThrough(inputOf(program));
+    if (!awake.has(program)) {
+      StageCuts finished = inputOf(program);
+      awake.add(program, present.isFarAheadOf(finished));
+      evaluation.sleptThrough(finished);
     }
   }
 
-  private long slice(long program) {
+  /** On a worker. */
+  private long slice(long program, int worker) {
     Evaluation evaluation = requireNonNull(running.get(program));
     long before = evaluation.leash().work();
-    if (evaluation.work(inputOf(program))) {
+    if (evaluation.work(inputOf(program), worker) || evaluation.leash().stopped().isPresent()) {
       awake.remove(program);
-      backlogged.remove(evaluation);
-      unfiled.add(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {
       awake.slowDown(
           program, evaluation.leash().work() <= LIGHT_WORK_A_TUPLE * evaluation.tuplesReceived());
+    } else if (evaluation.isNew()) {
+      awake.slowDown(program, true);
+    }
+    long work = evaluation.leash().work() - before;
+    slices.get(worker).add(new Slice(evaluation, work));
+    return work;
+  }
+
+  private void afterSlice(Slice slice) {
+    Evaluation evaluation = slice.evaluation;
+    long program = evaluation.program().id();
+    if (atRest(program).isPresent()) {
+      backlogged.remove(evaluation);
+      unfiled.add(program);
     }
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
-    long work = evaluation.leash().work() - before;
-    workSinceStated += work + RunQueue.VISIT_WORK;
-    return work;
+    workSinceStated += slice.work + RunQueue.VISIT_WORK;
   }
 
   private final class Keeper implements Evaluation.Keeper {
@@ -510,6 +565,7 @@ final class Evaluations {
     unfiled.remove(program);
     stepping.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
+    oldestFirst.remove(program);
     backlogged.remove(evaluation);
     if (!evaluation.packedAnswers().isEmpty()) {
       lostAnswers.add(program);

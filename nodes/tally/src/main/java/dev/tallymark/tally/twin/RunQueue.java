@@ -1,166 +1,331 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.storage.Workers;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The programs of a twin that have work, and whose turn it is. Authors take equal turns, however
- * many programs each has. A program that has worked for long without a rest joins the slow ones,
- * which together get about a twentieth of a busy thread.
+ * The programs of a twin that have work, and whose turn it is. In a turn the workers take programs
+ * from here, and no two have the same at once. Authors take equal turns, however many programs each
+ * has.
  *
- * <p>A light program works for long too when it catches up, while heavy ones beside it may rest now
- * and then and so stay among the quick. Such light ones are kept apart, and get as much as is given
- * to quick programs that have been busy for a while (I6).
+ * <p>Quick programs go first. Those that are catching up, and heavy ones that have worked for long
+ * without a rest, get the cores that are left, and together a twelfth of what the quick ones get.
+ * Heavy programs may rest now and then, and so stay among the quick. Those that are catching up
+ * therefore get as much as is given to quick programs that have been busy for a while (I6).
  */
 final class RunQueue {
-  /** Gives a program a slice, and returns the work that it did. */
+  /**
+   * Gives a program a slice, and returns the work that it did. It may {@link #remove} or {@link
+   * #slowDown} that program, and no other.
+   */
   @FunctionalInterface
   interface Slice {
-    long give(long program);
+    long give(long program, int worker);
   }
 
   /** A turn is short, so that what the first programs derive leaves while the others still wait. */
   private static final long QUICK_WORK_A_TURN = 24_000;
 
-  private static final long SLOW_WORK_A_TURN = 4_000;
-  private static final int TURNS_A_SLOW_ONE = 4;
+  /** Workers idle between turns. So one is this much longer if no quick program waits for it. */
+  private static final int UNHURRIED_TURNS = 3;
+
+  private static final int QUICK_WORK_PER_SLOW = 12;
   private static final long WORK_AN_AUTHOR = 8_000;
 
   /** What it costs to look at a program at all, in steps of an engine. */
   static final long VISIT_WORK = 100;
 
+  /** A worker takes up to so many programs at a time, since most visits are a few microseconds. */
+  private static final int PROGRAMS_A_STINT = 16;
+
+  /** So many short visits are worth the waking of a thread. */
+  private static final int PROGRAMS_A_WORKER = 32;
+
+  private static final class Entry {
+    final long program;
+    final String author;
+    Round round;
+
+    /** Whether it is in the hands of the turn, and not in its round. */
+    boolean isOut;
+
+    boolean isRemoved;
+
+    Entry(long program, String author, Round round) {
+      this.program = program;
+      this.author = author;
+      this.round = round;
+    }
+  }
+
+  private final Workers workers;
   private final LongFunction<String> authorOf;
   private final LongPredicate isBusy;
+
+  /** It does not change during a turn. */
+  private final Long2ObjectMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+
   private final Round quick = new Round();
   private final Round catchingUp = new Round();
   private final Round slow = new Round();
-  private int turns;
-  private int slowTurns;
+  private boolean isSlowNext;
+  private boolean hadWorkLeft;
 
   RunQueue(LongFunction<String> authorOf) {
-    this(authorOf, _ -> false);
+    this(Workers.ALONE, authorOf, _ -> false);
   }
 
   /** {@code isBusy} tells those that have done more since their last rest than a close needs. */
-  RunQueue(LongFunction<String> authorOf, LongPredicate isBusy) {
+  RunQueue(Workers workers, LongFunction<String> authorOf, LongPredicate isBusy) {
+    this.workers = workers;
     this.isBusy = isBusy;
     this.authorOf = authorOf;
   }
 
   /** Says whether it is new here. */
   boolean add(long program) {
+    return add(program, false);
+  }
+
+  /** {@code isBehind} if it has history to work through. */
+  boolean add(long program, boolean isBehind) {
     if (has(program)) {
       return false;
     }
-    quick.add(program, authorOf.apply(program));
+    var entry = new Entry(program, authorOf.apply(program), isBehind ? catchingUp : quick);
+    entries.put(program, entry);
+    entry.round.of(entry.author).addLast(entry);
     return true;
   }
 
   /** {@code isLight} if it is long only because it has much input. */
   void slowDown(long program, boolean isLight) {
-    if (quick.remove(program) || (!isLight && catchingUp.remove(program))) {
-      (isLight ? catchingUp : slow).add(program, authorOf.apply(program));
+    Round lower = isLight ? catchingUp : slow;
+    if (entries.get(program) instanceof Entry entry
+        && entry.round != slow
+        && entry.round != lower) {
+      if (!entry.isOut) {
+        entry.round.remove(entry);
+        lower.of(entry.author).addLast(entry);
+      }
+      entry.round = lower;
     }
   }
 
   void remove(long program) {
-    quick.remove(program);
-    catchingUp.remove(program);
-    slow.remove(program);
+    if (entries.get(program) instanceof Entry entry) {
+      entry.isRemoved = true;
+      if (!entry.isOut) {
+        entry.round.remove(entry);
+        entries.remove(program);
+      }
+    }
   }
 
   boolean has(long program) {
-    return quick.authors.containsKey(program)
-        || catchingUp.authors.containsKey(program)
-        || slow.authors.containsKey(program);
+    return entries.containsKey(program);
   }
 
   int size() {
-    return quick.authors.size() + catchingUp.authors.size() + slow.authors.size();
+    return entries.size();
   }
 
   boolean isEmpty() {
-    return size() == 0;
+    return entries.isEmpty();
+  }
+
+  /** Whether a program has work that is neither behind nor slow. */
+  boolean hasQuick() {
+    return !quick.isEmpty();
   }
 
   Stream<Long> all() {
-    return Stream.concat(
-        quick.authors.keySet().stream(),
-        Stream.concat(catchingUp.authors.keySet().stream(), slow.authors.keySet().stream()));
+    return entries.keySet().longStream().boxed();
   }
 
-  /** Says whether any that may run is still here. */
+  /** Says whether any that may run is still here. Both functions are called on the workers. */
   boolean turn(LongPredicate mayRun, Slice slice) {
-    long[] toBusyOnes = {0};
-    boolean contested =
-        quick.serve(
-            QUICK_WORK_A_TURN,
-            mayRun,
-            program -> {
-              boolean wasBusy = isBusy.test(program);
-              long work = slice.give(program);
-              toBusyOnes[0] += wasBusy ? work : 0;
-              return work;
-            });
-    boolean isSlowTurn = !contested || ++turns % TURNS_A_SLOW_ONE == 0;
-    // The two kinds of slow programs take turns, so that together they get no more than one did.
-    slowTurns += isSlowTurn ? 1 : 0;
-    boolean isLightTurn = isSlowTurn && (slowTurns % 2 == 0 || !slow.hasAny(mayRun));
-    if (isSlowTurn && (!isLightTurn || !catchingUp.hasAny(mayRun))) {
-      slow.serve(SLOW_WORK_A_TURN, mayRun, slice);
+    if (!isEmpty()) {
+      new Turn(mayRun, slice).run();
     }
-    catchingUp.serve(Math.max(toBusyOnes[0], isLightTurn ? SLOW_WORK_A_TURN : 0), mayRun, slice);
-    return contested || catchingUp.hasAny(mayRun) || slow.hasAny(mayRun);
+    hadWorkLeft = !isEmpty() && entries.keySet().longStream().anyMatch(mayRun);
+    return hadWorkLeft;
+  }
+
+  /** Some programs of one author, in the hands of one worker. */
+  private static final class Stint {
+    final Round round;
+    final List<Entry> entries;
+    int visited;
+    long work;
+    long workOfBusy;
+
+    Stint(Round round, List<Entry> entries) {
+      this.round = round;
+      this.entries = entries;
+    }
+  }
+
+  /** It ends for all workers when one has done its share, so none waits long for the others. */
+  private final class Turn {
+    private final LongPredicate mayRun;
+    private final Slice slice;
+
+    /** Those that have been removed, or may not run. */
+    private final List<Entry> setAside = new ArrayList<>();
+
+    private volatile boolean isOver;
+
+    Turn(LongPredicate mayRun, Slice slice) {
+      this.mayRun = mayRun;
+      this.slice = slice;
+    }
+
+    void run() {
+      boolean isHurried = hasQuick();
+      int wanted =
+          Math.min(workers.count(), workers.tasksFor(size(), hadWorkLeft ? 1 : PROGRAMS_A_WORKER));
+      var first = new ArrayList<Stint>();
+      while (first.size() < wanted && take() instanceof Stint stint) {
+        first.add(stint);
+      }
+      long share = QUICK_WORK_A_TURN * (isHurried || first.size() == 1 ? 1 : UNHURRIED_TURNS);
+      workers.run(first.size(), (task, worker) -> work(first.get(task), share, worker));
+      for (Entry entry : setAside) {
+        entry.isOut = false;
+        if (entry.isRemoved) {
+          entries.remove(entry.program);
+        } else {
+          entry.round.of(entry.author).addLast(entry);
+        }
+      }
+    }
+
+    private void work(Stint first, long share, int worker) {
+      var again = new ArrayList<Entry>();
+      var aside = new ArrayList<Entry>();
+      long left = share;
+      for (Stint stint = first; stint != null; stint = exchange(stint, again, aside)) {
+        do {
+          Entry entry = stint.entries.get(stint.visited++);
+          boolean runs = mayRun.test(entry.program);
+          if (runs) {
+            boolean wasBusy = isBusy.test(entry.program);
+            long work = VISIT_WORK + slice.give(entry.program, worker);
+            stint.work += work;
+            stint.workOfBusy += wasBusy ? work : 0;
+          }
+          (runs && !entry.isRemoved ? again : aside).add(entry);
+        } while (stint.visited < stint.entries.size()
+            && stint.work < Math.min(left, WORK_AN_AUTHOR)
+            && !isOver);
+        left -= stint.work;
+        if (left <= 0) {
+          isOver = true;
+        }
+      }
+    }
+
+    /** Takes a stint back, and gives the next. */
+    private synchronized @Nullable Stint exchange(
+        Stint done, List<Entry> again, List<Entry> aside) {
+      for (Entry unvisited : done.entries.subList(done.visited, done.entries.size()).reversed()) {
+        unvisited.isOut = false;
+        unvisited.round.of(unvisited.author).addFirst(unvisited);
+      }
+      for (Entry entry : again) {
+        entry.isOut = false;
+        entry.round.of(entry.author).addLast(entry);
+      }
+      setAside.addAll(aside);
+      again.clear();
+      aside.clear();
+      charge(done);
+      return isOver ? null : take();
+    }
+  }
+
+  private @Nullable Stint take() {
+    Round round = nextRound();
+    if (round.isEmpty()) {
+      return null;
+    }
+    int most = Math.clamp(size() / workers.count() / 4, 1, PROGRAMS_A_STINT);
+    return new Stint(round, round.take(most));
+  }
+
+  private Round nextRound() {
+    if (hasQuick()) {
+      return catchingUp.isOwed() ? catchingUp : slow.isOwed() ? slow : quick;
+    }
+    isSlowNext = !isSlowNext;
+    return catchingUp.isEmpty() || (isSlowNext && !slow.isEmpty()) ? slow : catchingUp;
+  }
+
+  private void charge(Stint done) {
+    if (done.round != quick) {
+      done.round.owe(-done.work);
+      return;
+    }
+    // The two kinds of slow programs share, so that together they get no more than one would.
+    long share = done.work / QUICK_WORK_PER_SLOW / (catchingUp.isEmpty() || slow.isEmpty() ? 1 : 2);
+    catchingUp.owe(catchingUp.isEmpty() ? 0 : Math.max(share, done.workOfBusy));
+    slow.owe(slow.isEmpty() ? 0 : share);
   }
 
   /** Authors in turn, and each author's programs in turn. */
   private static final class Round {
-    final Map<Long, String> authors = new LinkedHashMap<>();
-    private final LinkedHashMap<String, LinkedHashSet<Long>> byAuthor = new LinkedHashMap<>();
+    /** Time on idle cores need not be paid back, and time that it could not use is not kept. */
+    private static final long MOST_OWED = 4 * WORK_AN_AUTHOR;
 
-    void add(long program, String author) {
-      authors.put(program, author);
-      byAuthor.computeIfAbsent(author, _ -> new LinkedHashSet<>()).add(program);
+    private final LinkedHashMap<String, Deque<Entry>> byAuthor = new LinkedHashMap<>();
+
+    /** The work that it may do ahead of the quick programs. */
+    private long owed;
+
+    /** The caller must add to it. */
+    Deque<Entry> of(String author) {
+      return byAuthor.computeIfAbsent(author, _ -> new ArrayDeque<>());
     }
 
-    boolean remove(long program) {
-      String author = authors.remove(program);
-      if (author != null) {
-        byAuthor.computeIfPresent(
-            author, (_, own) -> own.remove(program) && own.isEmpty() ? null : own);
+    boolean isEmpty() {
+      return byAuthor.isEmpty();
+    }
+
+    boolean isOwed() {
+      return owed > 0 && !isEmpty();
+    }
+
+    void owe(long work) {
+      owed = Math.clamp(owed + work, -MOST_OWED, MOST_OWED);
+    }
+
+    void remove(Entry entry) {
+      byAuthor.computeIfPresent(
+          entry.author, (_, own) -> own.remove(entry) && own.isEmpty() ? null : own);
+    }
+
+    List<Entry> take(int most) {
+      var first = byAuthor.pollFirstEntry();
+      var taken = new ArrayList<Entry>(most);
+      while (taken.size() < most && first.getValue().poll() instanceof Entry entry) {
+        entry.isOut = true;
+        taken.add(entry);
       }
-      return author != null;
-    }
-
-    boolean serve(long work, LongPredicate mayRun, Slice slice) {
-      long left = work;
-      for (int idle = 0; left > 0 && idle < byAuthor.size(); ) {
-        var first = byAuthor.firstEntry();
-        byAuthor.putLast(first.getKey(), first.getValue());
-        long done = serve(first.getValue(), Math.min(left, WORK_AN_AUTHOR), mayRun, slice);
-        left -= done;
-        idle = done == 0 ? idle + 1 : 0;
+      if (!first.getValue().isEmpty()) {
+        byAuthor.put(first.getKey(), first.getValue());
       }
-      return hasAny(mayRun);
-    }
-
-    boolean hasAny(LongPredicate mayRun) {
-      return authors.keySet().stream().anyMatch(mayRun::test);
-    }
-
-    private static long serve(
-        LinkedHashSet<Long> own, long work, LongPredicate mayRun, Slice slice) {
-      long done = 0;
-      for (int unseen = own.size(); unseen > 0 && done < work && !own.isEmpty(); unseen--) {
-        long program = own.getFirst();
-        own.addLast(program);
-        done += mayRun.test(program) ? VISIT_WORK + slice.give(program) : 0;
-      }
-      return done;
+      return taken;
     }
   }
 }

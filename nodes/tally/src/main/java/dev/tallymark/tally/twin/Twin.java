@@ -40,10 +40,11 @@ import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Trail;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -127,7 +128,7 @@ public final class Twin {
   private final ArrangementUpkeep upkeep;
 
   // Engines send into this, so that a failing disk is never taken for a failing program.
-  private final List<Runnable> leaving = new ArrayList<>();
+  private final Queue<Runnable> leaving = new ConcurrentLinkedQueue<>();
 
   private Fleet fleet;
 
@@ -205,7 +206,7 @@ public final class Twin {
             host.clock(),
             closesByClock,
             () -> turn.within(0),
-            (planned, item) -> leaving.add(() -> send(planned, item)));
+            sender -> leaving.add(() -> sender.sendOn(this::send)));
     this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
     diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);

@@ -104,7 +104,7 @@ final class WaitingReplies {
   }
 
   private void turn() {
-    var _ = queue.turn(_ -> hasTime(), program -> slice(program, RETRY_MILLIS));
+    var _ = queue.turn(_ -> hasTime(), (program, _) -> slice(program, RETRY_MILLIS));
     scheduleTurn();
   }
 

@@ -2,10 +2,14 @@ package dev.tallymark.tally.twin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
+import dev.tallymark.storage.PooledWorkers;
+import dev.tallymark.storage.Workers;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -15,9 +19,8 @@ class RunQueueTest {
   private static final long BOBS = 1_000;
 
   private final Set<Long> busy = new HashSet<>();
-  private final RunQueue queue =
-      new RunQueue(program -> program == BOBS ? "bob" : "ann", busy::contains);
-  private final Map<Long, Integer> slices = new HashMap<>();
+  private RunQueue queue = queueOn(Workers.ALONE);
+  private final Map<Long, Integer> slices = new ConcurrentHashMap<>();
 
   @Test
   void anAuthorWithOneProgramGetsAsMuchAsOneWithAThousand() {
@@ -33,11 +36,11 @@ class RunQueueTest {
     queue.add(1);
     queue.add(BOBS);
     queue.slowDown(BOBS, false);
-    turns(100);
-    assertThat(slices).isEqualTo(Map.of(1L, 300, BOBS, 25));
+    turns(130);
+    assertThat(slices).isEqualTo(Map.of(1L, 360, BOBS, 30));
     queue.remove(1);
     turns(100);
-    assertThat(slices).containsEntry(BOBS, 125);
+    assertThat(slices).containsEntry(BOBS, 30 + 300);
   }
 
   @Test
@@ -46,8 +49,7 @@ class RunQueueTest {
     queue.add(2);
     queue.slowDown(2, true);
     busy.add(1L);
-    turns(100);
-
+    turns(200);
     assertThat(slices).isEqualTo(Map.of(1L, 300, 2L, 300));
   }
 
@@ -56,9 +58,8 @@ class RunQueueTest {
     LongStream.rangeClosed(1, 3).forEach(queue::add);
     queue.slowDown(2, true);
     queue.slowDown(3, false);
-    turns(200);
-
-    assertThat(slices).isEqualTo(Map.of(1L, 600, 2L, 25, 3L, 25));
+    turns(260);
+    assertThat(slices).isEqualTo(Map.of(1L, 720, 2L, 30, 3L, 30));
   }
 
   @Test
@@ -68,11 +69,54 @@ class RunQueueTest {
     assertThat(slices).isEmpty();
   }
 
+  @Test
+  void aLiveProgramGoesBeforeAThousandThatAreBehind() {
+    LongStream.range(1, BOBS).forEach(program -> queue.add(program, true));
+    turns(10);
+    queue.add(0);
+    slices.clear();
+
+    turns(1);
+
+    assertThat(slices.get(0L)).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void onRealThreadsEachProgramGetsAllItsSlicesAndNeverTwoAtOnce() {
+    int programs = 300;
+    int[] given = new int[programs];
+    var atWork = new AtomicIntegerArray(programs);
+    try (var pool = Executors.newFixedThreadPool(7)) {
+      queue = queueOn(new PooledWorkers(pool, 8));
+      LongStream.range(0, programs).forEach(program -> queue.add(program, program % 3 == 0));
+      RunQueue.Slice slice =
+          (program, _) -> {
+            int index = (int) program;
+            assertThat(atWork.incrementAndGet(index)).isOne();
+            if (++given[index] > index) {
+              queue.remove(program);
+            } else if (given[index] == 20) {
+              queue.slowDown(program, index % 2 == 0);
+            }
+            atWork.decrementAndGet(index);
+            return program * 10;
+          };
+      while (queue.turn(_ -> true, slice)) {}
+    }
+
+    assertThat(queue.isEmpty()).isTrue();
+    assertThat(given).isEqualTo(IntStream.rangeClosed(1, programs).toArray());
+  }
+
+  private RunQueue queueOn(Workers workers) {
+    return new RunQueue(workers, program -> program == BOBS ? "bob" : "ann", busy::contains);
+  }
+
   private void turns(int count) {
     IntStream.range(0, count).forEach(_ -> queue.turn(_ -> true, this::give));
   }
 
-  private long give(long program) {
+  private long give(long program, int worker) {
     slices.merge(program, 1, Integer::sum);
     return SLICE;
   }

@@ -126,7 +126,7 @@ public final class ArrangedEngine implements Engine {
   private final List<ArrangedInput> inputs;
   private final HistorySkip history;
   private final Engine engine;
-  private final RowBatch batch;
+  private RowBatch batch;
   private final Listener listener;
   private final LongSupplier wallMillis;
 
@@ -198,6 +198,11 @@ public final class ArrangedEngine implements Engine {
     Invariant.check(pending == null, "an arranged engine is copied at rest");
     return new ArrangedEngine(
         wiring, Engines.copy(engine, wiring.setup, sink), batch, wallMillis, _ -> {}, true);
+  }
+
+  /** The working memory of the thread that runs it next. */
+  public void useBatch(RowBatch own) {
+    batch = own;
   }
 
   public List<ArrangedInput> inputs() {

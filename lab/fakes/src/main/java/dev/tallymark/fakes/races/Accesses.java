@@ -1,0 +1,134 @@
+package dev.tallymark.fakes.races;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link AccessProbes} call. It keeps the locks that were held at every access to each place,
+ * as the Eraser algorithm does. Each {@link RaceCheck} loads a copy of its own.
+ */
+public final class Accesses {
+  private static final class Place {
+    final int firstWorker = worker;
+    final List<Object> locks = new ArrayList<>(HELD);
+    boolean isShared;
+    @Nullable String writtenAt;
+  }
+
+  private static final int FRAMES_SHOWN = 9;
+  private static final Map<String, String> RACES = new TreeMap<>();
+  private static final List<Object> HELD = new ArrayList<>();
+
+  /** By object, and then by field or index. */
+  private static IdentityHashMap<Object, Map<Object, Place>> places = new IdentityHashMap<>();
+
+  /** What a worker has made in this phase is its own until another touches it. */
+  private static IdentityHashMap<Object, Integer> makers = new IdentityHashMap<>();
+
+  /** Null outside a task. */
+  private static @Nullable Thread thread;
+
+  private static int worker;
+
+  private Accesses() {}
+
+  public static Collection<String> races() {
+    return RACES.values();
+  }
+
+  public static void beginPhase() {
+    places = new IdentityHashMap<>();
+    makers = new IdentityHashMap<>();
+  }
+
+  public static void beginTask(int onWorker) {
+    thread = Thread.currentThread();
+    worker = onWorker;
+  }
+
+  public static void endTask() {
+    thread = null;
+  }
+
+  public static void made(Object object) {
+    if (isInTask() && !places.containsKey(object)) {
+      makers.putIfAbsent(object, worker);
+    }
+  }
+
+  public static void locked(Object lock) {
+    if (isInTask()) {
+      HELD.add(lock);
+    }
+  }
+
+  public static void field(@Nullable Object owner, String field, boolean writes, String site) {
+    if (isInTask()) {
+      touch(owner == null ? field : owner, field, writes, site);
+    }
+  }
+
+  public static void element(Object array, int index, boolean writes, String site) {
+    if (isInTask()) {
+      touch(array, index, writes, site);
+    }
+  }
+
+  public static void call(Object receiver, boolean writes, String site) {
+    if (isInTask()
+        && (receiver instanceof Collection || receiver instanceof Map || receiver instanceof BitSet)
+        && !receiver.getClass().getName().contains(".concurrent.")) {
+      touch(receiver, "a collection", writes, site);
+    }
+  }
+
+  private static boolean isInTask() {
+    return thread != null && thread.equals(Thread.currentThread());
+  }
+
+  private static void touch(Object object, Object part, boolean writes, String site) {
+    if (makers.get(object) instanceof Integer maker) {
+      if (maker == worker) {
+        return;
+      }
+      makers.remove(object);
+    }
+    HELD.removeIf(lock -> !isHeld(lock));
+    Place place =
+        places
+            .computeIfAbsent(object, _ -> new HashMap<>())
+            .computeIfAbsent(part, _ -> new Place());
+    place.locks.removeIf(lock -> !isHeld(lock));
+    place.isShared |= place.firstWorker != worker;
+    place.writtenAt = writes ? site : place.writtenAt;
+    if (place.isShared && place.writtenAt != null && place.locks.isEmpty()) {
+      String what =
+          (part instanceof Integer ? "an array" : part) + ", written in " + place.writtenAt;
+      RACES.computeIfAbsent(what, _ -> what + ", and touched by another worker in " + callers());
+    }
+  }
+
+  private static boolean isHeld(Object lock) {
+    return lock instanceof ReentrantLock explicit
+        ? explicit.isHeldByCurrentThread()
+        : Thread.holdsLock(lock);
+  }
+
+  private static List<String> callers() {
+    return Arrays.stream(new Throwable().getStackTrace())
+        .filter(frame -> frame.getClassName().startsWith("dev.tallymark."))
+        .filter(frame -> !frame.getClassName().equals(Accesses.class.getName()))
+        .limit(FRAMES_SHOWN)
+        .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+        .toList();
+  }
+}
