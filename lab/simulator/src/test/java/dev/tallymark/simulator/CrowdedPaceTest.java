@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeFiles;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.seal.Time;
@@ -111,8 +112,7 @@ class CrowdedPaceTest {
       fleet.close(batch, "d000", "d001");
       fleet.world.run(100);
     }
-    // Over four fifths of its part of the disk are taken.
-    fleet.tally("t0").disk().setScratchCapacity(fleet.tally("t0").disk().scratchBytes() + 5 * MIB);
+    leaveRoomForRows(Room.SOME_DISK);
     long received = meters(missing).bytesFromDepots();
     for (int hour = 1; hour <= 3; hour++) {
       fleet.close(hour * HOUR, "d000");
@@ -127,11 +127,6 @@ class CrowdedPaceTest {
   @Test
   void aProgramThatHasNoRoomLeftSaysSoAndNamesTheDepot() {
     assertItWaitsForRoom(ScriptedFleet.unarrangedMissing());
-  }
-
-  @Test
-  void soDoesTheReaderOfAnArrangement() {
-    assertItWaitsForRoom(ScriptedFleet.example("missing"));
   }
 
   /** The quota is 24 MiB, and large enough for all of it to be used. */
@@ -169,6 +164,7 @@ class CrowdedPaceTest {
   private void assertItOutlastsRestarts(String source) {
     fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 60 * MIB);
     fleet.tally("t0").disk().setScratchCapacity(0);
+    fleet.tally("t0").disk().files().setCapacity(24 * MIB);
     Deployment missing = fleet.deploy("missing", source);
     fleet.close(1, "d000", "d001");
     for (int day = 1; day <= 160; day++) {
@@ -297,13 +293,29 @@ class CrowdedPaceTest {
 
   @Test
   void aStreamThatIsClosedAheadHoldsNoArrangementBack() {
-    norAnArrangementThatHasSomeRoom(Room.NONE);
+    assertArrangedProgress(Room.NONE);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"SOME_DISK", "SOME_MEMORY"})
-  void norAnArrangementThatHasSomeRoom(Room room) {
-    assertProgressBesideAStreamThatIsClosedAhead(leave(room, ScriptedFleet.example("missing")));
+  @Test
+  void norAnArrangementThatHasSomeRoom() {
+    assertArrangedProgress(Room.SOME_DISK);
+  }
+
+  private void assertArrangedProgress(Room room) {
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    for (int batch = 1; batch <= 50; batch++) {
+      scanMany(batch, "arrive");
+      fleet.close(batch, "d000", "d001");
+    }
+    leaveRoomForRows(room);
+    assertProgressBesideAStreamThatIsClosedAhead(missing);
+  }
+
+  /** With none, there is still what is reserved for the slowest depot. */
+  private void leaveRoomForRows(Room room) {
+    fleet.world.run(40_000);
+    FakeFiles files = fleet.tally("t0").disk().files();
+    files.setCapacity(files.bytes() * (room == Room.NONE ? 14 : 17) / 10);
   }
 
   private void assertProgressBesideAStreamThatIsClosedAhead(Deployment missing) {

@@ -1,24 +1,28 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeFiles;
+import dev.tallymark.node.Quotas;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A lane whose arrangements do not fit loses as few programs as it can, and goes on. */
+/** Rows that have no room wait in the depots' logs. No program is suspended, and none is lost. */
 class OutOfRoomTest {
-  private static final int READERS = 8;
-
-  /** It keeps every scan with one status for years. */
-  private static final String HOARDER =
-      """
-      .decl first(parcel: symbol)
-      .output first
-      first(p) :- scan{parcel: p, at: t, status: "rare"}, !{ scan{parcel: p, at: u, status: "%s"}, t < u, u <= t + 1000d }.""";
+  private static final long DAY = 24 * HOUR;
+  private static final long HEAP_BYTES = 8 << 20;
+  private static final long DISK_BYTES = 3 << 20;
 
   private static final String STATELESS =
       """
@@ -26,83 +30,102 @@ class OutOfRoomTest {
       .output seen
       seen(p) :- scan{parcel: p, status: "watched"}.""";
 
-  private int batches;
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> HEAP_BYTES);
+  private final Deployment missing = fleet.deploy("missing", example("missing"));
+  private final FakeFiles files = fleet.tally("t0").disk().files();
+  private final Random random = new Random(1);
+  private final List<String> lost = new ArrayList<>();
 
   @Test
-  void theOnlyReaderOfASmallerArrangementGoesBeforeAllTheReadersOfALargerOne() {
-    ScriptedFleet fleet = withLittleRoom();
-    List<Deployment> many = hoarders(fleet, "popular", READERS);
-    Deployment lone = hoarders(fleet, "lonely", 1).getFirst();
+  void aWindowOfTwiceTheHeapLiesInFilesAndLeavesWithItsProgram() {
+    for (int batch = 1; files.bytes() < 2 * HEAP_BYTES; batch++) {
+      scan("d000", batch);
+      fleet.close(batch, "d000", "d001");
+    }
+    fleet.world.run(25_000);
+    fleet.tally("t0").powerCut();
+    fleet.tally("t0").start();
+    fleet.settle();
+    assertThat(fleet.tally("t0").disk().scratchBytes()).isZero();
+    assertAllAnswered(2 * DAY);
+
+    scan("d000", 3 * DAY);
+    fleet.world.run(15_000);
+    fleet.catalog.apply(new Change.RemoveProgram(missing.origin()));
+    fleet.world.run(25_000);
+    assertThat(files.names()).isEmpty();
+  }
+
+  @Test
+  void aWindowThatDoesNotFitWaitsForRoomWhileOtherProgramsGoOn() {
     Deployment stateless = fleet.deploy("stateless", STATELESS);
-
-    for (int round = 0; round < 100 && !isSuspended(fleet, lone); round++) {
-      scan(fleet, "popular", 2);
-      scan(fleet, "lonely", 1);
+    files.setCapacity(DISK_BYTES);
+    for (int batch = 1; batch <= 100; batch++) {
+      scan("d000", batch);
+      fleet.close(batch, "d000", "d001");
     }
-    fleet.scan("p", "d000", (batches + 1) * HOUR, "watched");
+    fleet.scan("p", "d001", 101, "watched");
+    fleet.scan("p", "d001", 102, "delivered");
+    fleet.world.run(300_000);
 
-    assertThat(isSuspended(fleet, lone)).isTrue();
-    assertThat(many).noneMatch(program -> isSuspended(fleet, program));
+    assertThat(meters().waitsForRoom()).isTrue();
+    assertThat(fleet.tally("t0").starts()).isOne();
     assertThat(fleet.answers("t0", stateless)).containsExactly(List.of("p"));
+
+    files.setCapacity(Long.MAX_VALUE);
+    assertAllAnswered(2 * DAY);
   }
 
   @Test
-  void programsInTheirBackfillGoBeforeOneThatIsLive() {
-    ScriptedFleet fleet = withLittleRoom();
-    Deployment live = hoarders(fleet, "live", 1).getFirst();
-    scan(fleet, "live", 50);
-    scan(fleet, "old", 100);
-    assertThat(isSuspended(fleet, live)).isFalse();
-
-    List<Deployment> late = hoarders(fleet, "old", 1);
+  void theLastRoomIsKeptForTheDepotThatIsBehind() {
+    files.setCapacity(DISK_BYTES);
+    fleet.close(1, "d000", "d001");
     fleet.settle();
-
-    assertThat(late).allMatch(program -> isSuspended(fleet, program));
-    assertThat(isSuspended(fleet, live)).isFalse();
-  }
-
-  @Test
-  void rowsThatWouldFillTheDiskCostOneProgramAndNotTheNode() {
-    var fleet = new ScriptedFleet(1, 1, 1);
-    Deployment large = hoarders(fleet, "large", 1).getFirst();
-    Deployment small = hoarders(fleet, "small", 1).getFirst();
-    scan(fleet, "large", 30);
-    scan(fleet, "small", 15);
-
-    fleet.tally("t0").disk().setFreeBytes(1 << 10);
-    scan(fleet, "small", 5);
-    fleet.settle();
-
-    assertThat(fleet.tally("t0").node().suspended(large))
-        .get()
-        .asString()
-        .contains("fill the disk");
-    assertThat(isSuspended(fleet, small)).isFalse();
-  }
-
-  private static ScriptedFleet withLittleRoom() {
-    var fleet = new ScriptedFleet(1, 1, 1, Quotas.DEFAULT, _ -> 8 << 20);
-    fleet.tally("t0").disk().setScratchCapacity(0);
-    return fleet;
-  }
-
-  private static List<Deployment> hoarders(ScriptedFleet fleet, String status, int count) {
-    return IntStream.range(0, count)
-        .mapToObj(number -> fleet.deploy(status + number, HOARDER.formatted(status)))
-        .toList();
-  }
-
-  private void scan(ScriptedFleet fleet, String status, int count) {
-    for (int left = count; left > 0; left--) {
-      String prefix = "p".repeat(40) + ++batches + "/";
-      List<String> parcels = IntStream.range(0, 500).mapToObj(i -> prefix + i).toList();
-      fleet.scans(parcels, "d000", batches * HOUR, status);
-      fleet.close(batches * HOUR, "d000");
-      fleet.world.run(300);
+    fleet.world.network().isolate(ScriptedFleet.site("d001"));
+    for (int day = 1; day <= 100; day++) {
+      scan("d000", day * DAY);
+      scan("d001", day * DAY);
+      fleet.close(day * DAY, "d000", "d001");
     }
+    assertThat(meters().waitsForRoom()).isTrue();
+    var waiting = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(missing, waiting::add));
+    fleet.settle();
+    assertThat(waiting.getFirst().orElseThrow().getFirst().depot()).isEqualTo("d001");
+
+    fleet.world.network().heal();
+    fleet.world.run(600_000);
+    assertAllAnswered(102 * DAY);
+    assertThat(meters().waitsForRoom()).isFalse();
+    assertThat(fleet.tally("t0").starts()).isOne();
   }
 
-  private static boolean isSuspended(ScriptedFleet fleet, Deployment program) {
-    return fleet.tally("t0").node().suspended(program).isPresent();
+  /** About 64 KiB that nothing can compress. One of the parcels is never seen again. */
+  private void scan(String depot, long at) {
+    lost.add(parcel());
+    fleet.scan(lost.getLast(), depot, at, "arrive");
+    fleet.scans(Stream.generate(this::parcel).limit(500).toList(), depot, at, "delivered");
+    fleet.world.run(100);
+  }
+
+  private String parcel() {
+    byte[] name = new byte[64];
+    random.nextBytes(name);
+    return HexFormat.of().formatHex(name);
+  }
+
+  private void assertAllAnswered(long through) {
+    fleet.close(through, "d000", "d001");
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isEmpty();
+    assertThat(fleet.answers("t0", missing).stream().map(List::getFirst))
+        .containsExactlyInAnyOrderElementsOf(lost);
+  }
+
+  private Meters meters() {
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.tally("t0").call(node -> node.usage(missing, usage::add));
+    fleet.settle();
+    return usage.getFirst().meters().orElseThrow();
   }
 }

@@ -1,7 +1,6 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
-import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Change;
@@ -22,11 +21,7 @@ class SpillTest {
 
   private final ScriptedFleet fleet =
       new ScriptedFleet(2, 2, 1, Quotas.DEFAULT, _ -> MEMORY_QUOTA * 100 / 40);
-  private final Deployment missing = fleet.deploy("missing", missingSource());
-
-  String missingSource() {
-    return example("missing");
-  }
+  private final Deployment missing = fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
 
   @Test
   void itGoesToTheDiskAndSurvivesARestartAndIsFreedWithItsProgram() {

@@ -13,21 +13,26 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Route;
-import dev.tallymark.tally.copy.Fetch;
+import dev.tallymark.storage.DamagedFile;
+import dev.tallymark.storage.StoredFile;
+import dev.tallymark.tally.copy.CopyLimits;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
+import dev.tallymark.tally.copy.TwinFetch;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Verdict;
 import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +68,7 @@ final class Berth {
   private final Consumer<Lacks.Lasting> proveNeedless;
   private final TwinStore store;
   private final Search search;
-  private final Patience patience;
+  private final TwinFetch.Context copying;
   private final Placement placement;
   private final TwinElection election;
   private final TwinRepair repair;
@@ -75,7 +80,7 @@ final class Berth {
   private Fleet fleet;
   private boolean placed;
   private @Nullable Twin twin;
-  private @Nullable Fetch fetch;
+  private @Nullable TwinFetch fetch;
   private @Nullable TurnToGoBack goingBack;
 
   /** It started from nothing, and a copy may yet save it from reading the depots' logs again. */
@@ -83,6 +88,9 @@ final class Berth {
 
   /** The checkpoint on the disk is one that this build cannot read. */
   private boolean unreadable;
+
+  /** Its twin has stopped for a file that may be damaged. */
+  private boolean damaged;
 
   private long noRoomUntil = Long.MIN_VALUE;
   private long tooLittleFreeBytes;
@@ -110,10 +118,11 @@ final class Berth {
     this.proveNeedless = proveNeedless;
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
-    patience = new Patience(host.clock());
+    copying =
+        new TwinFetch.Context(host, shard, store, new Patience(host.clock()), CopyLimits.DEFAULT);
     placement = new Placement(host, shard);
     election = new TwinElection(host, shard, propose);
-    repair = new TwinRepair(host, shard, store, patience, this::startFromStaged);
+    repair = new TwinRepair(copying, this::startFromStaged);
     look = new Alarm(host.clock(), this::look);
     store.dropUnusable();
   }
@@ -170,19 +179,37 @@ final class Berth {
         }
       }
       case Note.Pull pull -> store.lend(from, pull).send(host, from, shard);
-      case Note.Piece piece -> {
-        patience.heard(piece);
-        fetch().ifPresent(it -> it.receive(piece));
+      case Note.Piece _, Note.Withdrawn _, Note.FileList _, Note.Bytes _ -> {
+        copying.patience().heard(note);
+        fetch().ifPresent(it -> it.receive(note));
       }
-      case Note.Withdrawn gone -> fetch().ifPresent(it -> it.receive(gone));
+      case Note.AboutFiles request -> store.lend(request, reply -> reply.send(host, from, shard));
     }
   }
 
-  private Optional<Fetch> fetch() {
+  /** The twin has met a damaged file in the middle of its work, so it must do no more. */
+  void metDamage(Error thrown) {
+    LOG.error("{} stops, and checks its files: {}", shard, thrown.toString());
+    if (thrown instanceof DamagedFile one) {
+      store.files().accuse(one.file());
+    }
+    store.files().checkAll();
+    stopForDamage();
+  }
+
+  private void stopForDamage() {
+    stop();
+    damaged = true;
+    search.restart();
+    look.within(EAGER_MILLIS);
+  }
+
+  private Optional<TwinFetch> fetch() {
     return Optional.ofNullable(fetch).or(repair::fetch);
   }
 
   private void look() {
+    tendFiles();
     if (!placed && !store.isEmpty() && placement.isSound(fleet, false)) {
       LOG.info("{} is safe on {}: erasing what is left of it here", shard, twins());
       store.erase();
@@ -201,12 +228,54 @@ final class Berth {
     }
     wasGood = isGood();
     greet();
-    if (placed || !store.isEmpty()) {
+    if (placed || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
       look.within((placed && twin == null) || isUnsettled() ? EAGER_MILLIS : LOOK_MILLIS);
     }
   }
 
+  private void tendFiles() {
+    store.files().scrubIfDue();
+    if (twin != null && (store.isDamaged() || store.files().hasDamageIn(twin.filesInUse()))) {
+      stopForDamage();
+    }
+    // An empty berth keeps its files, since the next copy may have the same ones.
+    if (!placed || twin != null || fetch != null) {
+      store.files().sweep(this::filesInUse);
+    }
+  }
+
+  private Set<StoredFile> filesInUse() {
+    var files = new HashSet<StoredFile>();
+    twin().map(Twin::filesInUse).ifPresent(files::addAll);
+    fetch().map(TwinFetch::wanted).ifPresent(files::addAll);
+    return files;
+  }
+
+  /**
+   * The twin starts again from its checkpoint if that is whole after all. Otherwise the checkpoint
+   * is kept only while it may be the last copy of something.
+   */
+  private void recoverFromDamage() {
+    if (store.files().isChecking()) {
+      return;
+    }
+    if (store.holdings().isPresent() && !store.isDamaged()) {
+      damaged = false;
+      start();
+    } else if (store.holdings().isEmpty() || irreplaceable().isEmpty()) {
+      damaged = false;
+      store.erase();
+      search.restart();
+    } else {
+      awaitCopy("Bring back the other twin or the damaged file");
+    }
+  }
+
   private void startIfDue() {
+    if (damaged) {
+      recoverFromDamage();
+      return;
+    }
     if (unreadable) {
       replaceUnreadable();
       return;
@@ -312,7 +381,7 @@ final class Berth {
       } else {
         copyFrom(from);
       }
-    } else if (twin == null && !unreadable && search.hasHeard(fleet.tallies())) {
+    } else if (twin == null && !unreadable && !damaged && search.hasHeard(fleet.tallies())) {
       startIfDue();
     }
   }
@@ -350,11 +419,11 @@ final class Berth {
     LOG.info("copying {} from {}", shard, lender);
     stop();
     store.beginCopy();
-    fetch = new Fetch(host, shard, lender, patience, new Installer());
+    fetch = new TwinFetch(copying, lender, new Installer());
   }
 
   private long freeBytes() {
-    return host.disk().scratch().freeDiskBytes();
+    return store.files().folder().room();
   }
 
   private void startFromStaged() {
@@ -372,6 +441,8 @@ final class Berth {
       unreadable = true;
       search.restart();
       look.within(0);
+    } catch (DamagedFile e) {
+      metDamage(e);
     }
     greet();
   }
@@ -381,18 +452,22 @@ final class Berth {
    * logs. If neither can be had it is kept, since the build that wrote it may be put back.
    */
   private void replaceUnreadable() {
-    List<String> irreplaceable = irreplaceable();
-    if (irreplaceable.isEmpty()) {
+    if (irreplaceable().isEmpty()) {
       store.erase();
       unreadable = false;
       start();
       return;
     }
+    awaitCopy("Run the build that wrote its checkpoint");
+  }
+
+  private void awaitCopy(String advice) {
     if (warnings++ % (LOOKS_A_WARNING * LOOK_MILLIS / EAGER_MILLIS) == 0) {
       LOG.error(
-          "{} waits for a copy that it can read. Run the build that wrote its checkpoint, or resume or remove the programs whose facts are gone: {}",
+          "{} waits for a copy that it can read. {}, or resume or remove the programs whose facts are gone: {}",
           shard,
-          irreplaceable);
+          advice,
+          irreplaceable());
     }
     search.ask(fleet.tallies());
   }
@@ -419,6 +494,7 @@ final class Berth {
     goingBack = null;
     hasty = false;
     unreadable = false;
+    damaged = false;
     wasGood = false;
   }
 
@@ -449,7 +525,7 @@ final class Berth {
     return Holdings.decode(offer.summary());
   }
 
-  private final class Installer implements Fetch.Taker {
+  private final class Installer implements TwinFetch.Taker {
     private final long since = host.clock().steadyMillis();
     private final long freeAtFirst = freeBytes();
     private long copiedBytes;
@@ -458,11 +534,7 @@ final class Berth {
     public boolean take(byte[] piece) {
       copiedBytes += piece.length;
       if (DiskRoom.isUsedUpBy(copiedBytes, host.disk().scratch())) {
-        LOG.warn("the disk has no room for a copy of {}", shard);
-        noRoomUntil = host.clock().steadyMillis() + NO_ROOM_MILLIS;
-        tooLittleFreeBytes = freeAtFirst;
-        search.restart();
-        stop();
+        lacksRoom();
         return false;
       }
       store.install(piece);
@@ -470,8 +542,18 @@ final class Berth {
     }
 
     @Override
+    public void lacksRoom() {
+      LOG.warn("the disk has no room for a copy of {}", shard);
+      noRoomUntil = host.clock().steadyMillis() + NO_ROOM_MILLIS;
+      tooLittleFreeBytes = freeAtFirst;
+      search.restart();
+      stop();
+      store.files().sweep(Berth.this::filesInUse);
+    }
+
+    @Override
     public void ended(boolean whole) {
-      Fetch done = requireNonNull(fetch);
+      TwinFetch done = requireNonNull(fetch);
       fetch = null;
       search.restart();
       if (whole) {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -79,7 +81,11 @@ final class ShardThread {
       Consumer<Lacks.Lasting> proveNeedless,
       Supplier<DisclosureLimits> disclosureLimits,
       LongPredicate isConfirmed) {
-    host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
+    Host thread =
+        node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
+    host =
+        thread.withClock(
+            new DamageGuard(thread.clock(), thrown -> requireNonNull(berth).metDamage(thrown)));
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
     build =

@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.link.LaneShard;
-import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
-import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
+import dev.tallymark.tally.copy.TwinFetch;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.twin.DiskRoom;
 import java.util.List;
@@ -47,7 +46,7 @@ final class TwinRepair {
   private final LaneShard shard;
   private final TwinStore store;
   private final Search search;
-  private final Patience patience;
+  private final TwinFetch.Context context;
   private final Runnable whenStaged;
   private List<Long> wanted = List.of();
   private List<Long> runElsewhere = List.of();
@@ -55,16 +54,16 @@ final class TwinRepair {
   private long wantedSince;
   private long lastCopyAt;
   private OptionalLong refusingSince = OptionalLong.empty();
-  private @Nullable Fetch fetch;
+  private @Nullable TwinFetch fetch;
   private boolean fillsALack;
   private boolean lackedRoom;
 
   /** {@code whenStaged} is to put the copy in the twin's place. */
-  TwinRepair(Host host, LaneShard shard, TwinStore store, Patience patience, Runnable whenStaged) {
-    this.patience = patience;
-    this.host = host;
-    this.shard = shard;
-    this.store = store;
+  TwinRepair(TwinFetch.Context context, Runnable whenStaged) {
+    this.context = context;
+    host = context.host();
+    shard = context.shard();
+    store = context.store();
     this.whenStaged = whenStaged;
     search = new Search(host, shard);
   }
@@ -128,7 +127,7 @@ final class TwinRepair {
         LOG.warn(
             "{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
       }
-      fetch = new Fetch(host, shard, from, patience, new Stager());
+      fetch = new TwinFetch(context, from, new Stager());
     }
   }
 
@@ -144,7 +143,7 @@ final class TwinRepair {
     }
     stop();
     fillsALack = true;
-    fetch = new Fetch(host, shard, lender, patience, new Stager());
+    fetch = new TwinFetch(context, lender, new Stager());
     return true;
   }
 
@@ -152,7 +151,7 @@ final class TwinRepair {
     return fillsALack;
   }
 
-  Optional<Fetch> fetch() {
+  Optional<TwinFetch> fetch() {
     return Optional.ofNullable(fetch);
   }
 
@@ -171,7 +170,7 @@ final class TwinRepair {
     return host.clock().steadyMillis();
   }
 
-  private final class Stager implements Fetch.Taker {
+  private final class Stager implements TwinFetch.Taker {
     private long stagedBytes;
 
     @Override
@@ -179,18 +178,23 @@ final class TwinRepair {
       stagedBytes += piece.length;
       // To install the copy takes as much again as it does to stage it.
       if (stagedBytes > DiskRoom.roomBytes(host.disk().scratch(), shard.lane())) {
-        LOG.warn("the disk has no room for a copy of {}", shard);
-        lackedRoom = fillsALack;
-        store.dropKept(); // the next try may need its room
-        lastCopyAt = now();
-        waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
-        search.restart();
-        refusingSince = OptionalLong.empty();
-        stop();
+        lacksRoom();
         return false;
       }
       store.stage(piece);
       return true;
+    }
+
+    @Override
+    public void lacksRoom() {
+      LOG.warn("the disk has no room for a copy of {}", shard);
+      lackedRoom = fillsALack;
+      store.dropKept(); // the next try may need its room
+      lastCopyAt = now();
+      waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
+      search.restart();
+      refusingSince = OptionalLong.empty();
+      stop();
     }
 
     @Override

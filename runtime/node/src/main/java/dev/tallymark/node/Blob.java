@@ -194,13 +194,18 @@ public final class Blob {
 
     /** A reader gets these sections first, and then those that were added. */
     public void commit(List<Section> leading) {
+      commit(leading, new Batch());
+    }
+
+    /** The same, and the batch takes effect with it or not at all. */
+    public void commit(List<Section> leading, Batch batch) {
       leading.forEach(this::add);
       var header =
           new Out()
               .natural(pieces.side)
               .list(ends, (end, o) -> o.natural(end))
               .natural(leading.size());
-      var batch = new Batch().put(key, header.toBytes());
+      batch.put(key, header.toBytes());
       old.ifPresent(
           was ->
               IntStream.range(0, was.ends.getLast())

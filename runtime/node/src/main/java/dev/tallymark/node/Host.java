@@ -48,6 +48,10 @@ public record Host(
     return new Host(name, clock, random, network, disk, watched.with(workers()), watching, trace);
   }
 
+  public Host withClock(Clock other) {
+    return new Host(name, other, random, network, disk, threads, watchdog, trace);
+  }
+
   /** The same host, whose listeners get no message from a node that fails the test just then. */
   public Host hearingOnly(Predicate<String> senders) {
     var filtered =

@@ -86,11 +86,8 @@ public final class Kennel {
   /** A lane that holds only this share of the quota would free next to nothing by giving way. */
   private static final int NEGLIGIBLE_PERCENT = 3;
 
-  /** Of the heap, for the arrangements of all lanes. Their rows spill beyond it. */
+  /** Of the heap, for the arrangements of all lanes. Beyond it, buffered rows go to files early. */
   private static final int ARRANGEMENT_PERCENT = 50;
-
-  /** With what cannot spill. Beyond it the programs with the longest windows are stopped. */
-  private static final int MAX_ARRANGEMENT_PERCENT = 58;
 
   /**
    * Of the heap, for programs and arrangements together. The rest is for queues, requests and the
@@ -193,14 +190,10 @@ public final class Kennel {
             heapBytes / 100 * JOINT_PERCENT + large / 100 * LARGE_JOINT_PERCENT - reserve,
             maxBytes + heapBytes / 100 * JOINT_PERCENT_OVER_QUOTA);
     long bonus = large / 100 * LARGE_ARRANGEMENT_PERCENT;
-    long arrangementLimit = heapBytes / 100 * MAX_ARRANGEMENT_PERCENT + bonus;
-    long leftForPrograms = jointBytes - arrangementLimit;
+    long arrangementBudget = heapBytes / 100 * ARRANGEMENT_PERCENT + bonus;
     arrangementMemory =
         new ArrangementMemory(
-            heapBytes / 100 * ARRANGEMENT_PERCENT + bonus,
-            arrangementLimit,
-            () -> Math.max(0, bytesWithHigher() - leftForPrograms),
-            spilled,
+            () -> Math.min(arrangementBudget, jointBytes - bytesWithHigher()),
             higher == null ? null : higher.arrangementMemory);
     lodging = new Lodging(spilled, maxBytes / 100 * SPILL_PERCENT);
   }
@@ -322,7 +315,7 @@ public final class Kennel {
   public boolean isFull() {
     // Emptied pages are filled again first, but only with the kind of state that they had.
     long reusable = Math.min(emptied, (limitWithOverrun() - fullBytes()) / 2);
-    return bytesWithHigher() - reusable > fullBytes() || arrangementMemory.isCrowdedOut();
+    return bytesWithHigher() - reusable > fullBytes();
   }
 
   private long fullBytes() {

@@ -54,14 +54,11 @@ class KennelTest {
   void programsAndArrangementsDoNotEachGetTheirWholeShareOfOneHeap() {
     var pool = new Kennel(new Quotas(1, 1, 40), 10_000 * MIB);
     pool.arrangementMemory().add(4_500 * MIB);
-    assertThat(pool.arrangementMemory().mustSpill()).isFalse();
-
     honest(pool, 2_000);
-    assertThat(pool.arrangementMemory().mustSpill()).isTrue();
-    assertThat(pool.arrangementMemory().isExhausted()).isFalse();
+    assertThat(pool.arrangementMemory().isOverBudget()).isFalse();
 
     honest(pool, 1_500);
-    assertThat(pool.arrangementMemory().isExhausted()).isTrue();
+    assertThat(pool.arrangementMemory().isOverBudget()).isTrue();
   }
 
   @Test
@@ -69,7 +66,7 @@ class KennelTest {
     var pool = new Kennel(new Quotas(1, 1, 40), 512 * MIB);
     honest(pool, 100);
     pool.arrangementMemory().add(200 * MIB);
-    assertThat(pool.arrangementMemory().isExhausted()).isTrue();
+    assertThat(pool.arrangementMemory().isOverBudget()).isTrue();
   }
 
   @Test
@@ -82,7 +79,7 @@ class KennelTest {
     analysts.weigh(35 * MIB);
 
     assertThat(analysts.stopped()).isPresent();
-    assertThat(critical.mustSpill()).isFalse();
+    assertThat(critical.isOverBudget()).isFalse();
   }
 
   @Test

@@ -8,8 +8,15 @@ public final class DamagedFile extends Error {
   private final transient StoredFile file;
 
   public DamagedFile(StoredFile file, String problem) {
-    super("the store's file %016x %s".formatted(file.id(), problem));
+    super("the store's file " + file + " " + problem);
     this.file = file;
+  }
+
+  /** The JVM has an error of its own for a mapped file that was cut short or cannot be read. */
+  public static boolean isShownBy(Throwable thrown) {
+    return thrown instanceof DamagedFile
+        || (thrown instanceof InternalError
+            && String.valueOf(thrown.getMessage()).contains("unsafe memory access"));
   }
 
   public StoredFile file() {

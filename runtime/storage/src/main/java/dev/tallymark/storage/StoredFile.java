@@ -3,6 +3,7 @@ package dev.tallymark.storage;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.lang.foreign.MemorySegment;
+import java.util.Collection;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,6 +19,15 @@ public record StoredFile(long id, long bytes, int checksum) {
 
   public static StoredFile read(In in) {
     return new StoredFile(in.fixed(), in.natural(), (int) in.signed());
+  }
+
+  public static long bytesOf(Collection<StoredFile> files) {
+    return files.stream().mapToLong(StoredFile::bytes).sum();
+  }
+
+  @Override
+  public String toString() {
+    return "%016x".formatted(id);
   }
 
   /** Whether these are the bytes that the file was written with. It reads them all. */

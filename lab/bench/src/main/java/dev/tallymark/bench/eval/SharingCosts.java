@@ -19,8 +19,7 @@ import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Scratch;
-import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -29,6 +28,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -89,8 +89,8 @@ public final class SharingCosts {
                 new NoDisk(),
                 host.threads()),
             schema,
-            Space.SHARD.key().toBytes(),
-            new ArrangementMemory(Long.MAX_VALUE, Long.MAX_VALUE, Scratch.NONE),
+            new LaneShard(Lane.NORMAL, 0),
+            new ArrangementMemory(Long.MAX_VALUE),
             ArrangementLimits.DEFAULT);
   }
 

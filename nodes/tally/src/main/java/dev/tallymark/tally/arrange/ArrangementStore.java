@@ -2,22 +2,18 @@ package dev.tallymark.tally.arrange;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
+import dev.tallymark.engine.arrange.ArrangementContext;
 import dev.tallymark.engine.arrange.ArrangementLimits;
-import dev.tallymark.engine.arrange.DiscardedRows;
 import dev.tallymark.engine.arrange.KeyFilter;
-import dev.tallymark.engine.arrange.ValueDictionary;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
-import dev.tallymark.node.Disk;
-import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.storage.Manifest;
+import dev.tallymark.storage.StoredFile;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,50 +24,54 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Where the arrangements of one twin lie: in memory, in scratch pages, and in its checkpoints. */
+/**
+ * The arrangements of one twin, in their files. A checkpoint holds only their manifests. It never
+ * deletes a file: that is for whoever knows which checkpoints name it.
+ */
 final class ArrangementStore {
   private static final Logger LOG = LoggerFactory.getLogger(ArrangementStore.class);
 
   /** Each takes some ten microseconds, unless it has to read the disk. */
   private static final int SLICES_PER_STEP = 8;
 
+  /** A smaller buffer is not worth a file, however short the heap is. */
+  private static final long LEAST_FLUSH_BYTES = 64 << 10;
+
+  /**
+   * It follows a zero. Earlier records begin with the next id and then the number of arrangements,
+   * which is never greater.
+   */
+  private static final int VERSION = 5;
+
   private final Supplier<Schema> schema;
-  private final Disk disk;
-  private final byte[] prefix;
+  private final RowPlace place;
   private final ArrangementMemory memory;
   private final ArrangementLimits limits;
-  private final ValueDictionary values;
   private final TreeMap<Long, SharedArrangement> live = new TreeMap<>();
 
-  /** These have no readers. Their memory is freed a step at a time. */
-  private final Deque<DiscardedRows> dismantling = new ArrayDeque<>();
-
-  /** The last checkpoint may still name the pieces of these. */
-  private final List<RowLog> retiredLogs = new ArrayList<>();
-
   /** While a checkpoint is under way, the floors as they were when it began. */
-  private @Nullable Map<SharedArrangement, RowLog.Floor> saving;
+  private @Nullable Map<SharedArrangement, Long> saving;
 
+  private long seed;
+  private ArrangementContext context;
   private KeyFilter earlyKeys = new KeyFilter(1);
   private long nextId;
-  private boolean couldNotSpill;
+  private boolean mayHaveOldRows = true;
   private long accountedBytes;
   private long accountedStoredBytes;
 
-  /** The store owns every key that starts with the prefix. */
   ArrangementStore(
       Supplier<Schema> schema,
-      Disk disk,
-      byte[] prefix,
+      RowPlace place,
       ArrangementMemory memory,
       ArrangementLimits limits,
       long seed) {
     this.schema = schema;
-    this.disk = disk;
-    this.prefix = prefix;
+    this.place = place;
     this.memory = memory;
     this.limits = limits;
-    values = new ValueDictionary(seed, memory.scratch());
+    this.seed = seed;
+    context = newContext();
   }
 
   /** In order of creation. */
@@ -91,13 +91,13 @@ final class ArrangementStore {
     return nextId - 1;
   }
 
-  int symbols() {
-    return values.size();
+  List<StoredFile> files() {
+    return live.values().stream().flatMap(one -> one.rows.files().stream()).distinct().toList();
   }
 
   SharedArrangement create(ArrangementSpec spec, long floor) {
     LOG.info("Ordering arrangement {} from {} on: {}", nextId, floor, spec);
-    SharedArrangement created = open(nextId++, spec, floor);
+    SharedArrangement created = add(nextId++, new Arrangement(schema.get(), spec, context), floor);
     watchArrivals(created, floor);
     return created;
   }
@@ -115,22 +115,16 @@ final class ArrangementStore {
   void retire(SharedArrangement arrangement) {
     LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
     live.remove(arrangement.id);
-    dismantling.add(arrangement.rows.discard());
-    retiredLogs.add(arrangement.log);
+    account();
   }
 
   /** Drops a few of the rows that are below their floors, and says whether there may be more. */
   boolean dropSome() {
     int left = SLICES_PER_STEP;
-    while (left > 0 && dismantling.peek() instanceof DiscardedRows rows) {
-      if (rows.releaseSome()) {
-        left--;
-      } else {
-        dismantling.remove();
-      }
-    }
     for (SharedArrangement one : live.values()) {
-      while (left > 0 && (one.rows.dropOldestBelow(one.floor) || one.moveFutureRows())) {
+      // The checkpoint that is under way will have only the rows that are left at its end.
+      long floor = orderedFloor(one);
+      while (left > 0 && (one.rows.dropOldestBelow(floor) || one.moveFutureRows(floor))) {
         left--;
       }
     }
@@ -138,68 +132,35 @@ final class ArrangementStore {
     return left == 0;
   }
 
-  /**
-   * While memory is short, moves to the disk what is likely to be read least: long strings, then
-   * cold symbols, and then the arrangements that have the fewest readers.
-   */
+  /** While the heap is short, writes the largest buffers to files. */
   void makeRoom() {
     account();
-    couldNotSpill = false;
-    if (!memory.mustSpill()) {
-      return;
-    }
-    values.spillLongStrings();
-    live.values().forEach(one -> one.rows.spillLongStrings());
-    account();
-    while (memory.mustSpill() && values.spillOne()) {
+    while (memory.isOverBudget()
+        && live.values().stream()
+                .max(Comparator.comparingLong(SharedArrangement::bufferedBytes))
+                .orElse(null)
+            instanceof SharedArrangement largest
+        && largest.bufferedBytes() >= LEAST_FLUSH_BYTES) {
+      largest.flush();
       account();
     }
-    var leastRead = new ArrayList<>(live.values());
-    leastRead.sort(Comparator.comparingInt(one -> one.readers.size()));
-    for (SharedArrangement one : leastRead) {
-      while (memory.mustSpill() && one.rows.spillOne()) {
-        account();
-      }
-    }
-    couldNotSpill = memory.mustSpill();
   }
 
-  /** Whether further rows have no room, in memory or on the disk. */
-  boolean isFull() {
-    if (couldNotSpill) {
-      makeRoom(); // The disk may have room by now, and no rows come that would show it.
-    }
-    return couldNotSpill
-        || memory.isDiskNearlyShort()
-        || (memory.isNearlyExhausted() && isCrowded());
-  }
-
-  /** Whether room is running out, so that depots which catch up should keep in step. */
-  boolean isCrowded() {
-    return memory.isCrowded(
-        values.diskBytes() + live.values().stream().mapToLong(one -> one.rows.diskBytes()).sum());
-  }
-
-  /** Whether the heap has more than it may, because the disk takes no more of it. */
-  boolean isOutOfMemory() {
-    return memory.isExhausted();
-  }
-
-  /** Whether the logs of its rows are about to fill the disk, which would end the node. */
-  boolean isOutOfDisk() {
-    return memory.isDiskShort();
-  }
-
-  long limitBytes() {
-    return memory.limitBytes();
+  /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
+  RowRoom room() {
+    long buffered = live.values().stream().mapToLong(SharedArrangement::bufferedBytes).sum();
+    return RowRoom.of(
+        place.files().room() - buffered,
+        memory.storedBytes() + buffered,
+        memory.diskReserveBytes());
   }
 
   /**
    * The depots must send the rows from this clock on. A restart could go back to the saved floor.
    */
   long orderedFloor(SharedArrangement one) {
-    return saving != null && saving.get(one) instanceof RowLog.Floor saved
-        ? saved.clock()
+    return saving != null && saving.get(one) instanceof Long saved
+        ? Math.min(saved, one.floor)
         : one.floor;
   }
 
@@ -209,110 +170,109 @@ final class ArrangementStore {
 
   /** Programs that are saved from now on need no row below the present floors. */
   void beginCheckpoint() {
-    var floors = new LinkedHashMap<SharedArrangement, RowLog.Floor>();
-    live.values().forEach(one -> floors.put(one, new RowLog.Floor(one.floor, one.rows.tail())));
+    var floors = new LinkedHashMap<SharedArrangement, Long>();
+    live.values().forEach(one -> floors.put(one, one.floor));
     saving = floors;
   }
 
-  /** Every row that has come by now is part of the checkpoint. */
+  /** Every row that has come by now is part of the checkpoint, once its files are synced. */
   void save(Out out) {
-    Map<SharedArrangement, RowLog.Floor> floors = saving == null ? Map.of() : saving;
-    out.natural(nextId).natural(floors.size());
-    floors.forEach(
-        (one, floor) -> {
-          one.spec().write(out.natural(one.id));
-          out.signed(one.rows.arrivals().expectedThrough());
-          one.log.save(floor, out.signed(floor.clock()));
-        });
+    Collection<SharedArrangement> saved = saving == null ? List.of() : saving.keySet();
+    out.natural(0).natural(VERSION).fixed(seed).natural(nextId).natural(saved.size());
+    for (SharedArrangement one : saved) {
+      one.spec().write(out.natural(one.id));
+      one.flush().write(out.signed(orderedFloor(one)));
+      new TaggedFields().write(out);
+    }
+    account();
   }
 
-  /** The checkpoint has been written, so what only the one before it needed can go. */
+  /** The checkpoint has been written. */
   void endCheckpoint() {
     saving = null;
-    live.values().forEach(one -> one.log.trim());
-    retiredLogs.forEach(RowLog::erase);
-    retiredLogs.clear();
+    if (mayHaveOldRows) {
+      mayHaveOldRows = false;
+      place.oldRows().erase();
+    }
   }
 
-  /** The last checkpoint stands, so all its rows stay. */
   void abandonCheckpoint() {
     saving = null;
   }
 
   void restore(In in) {
     nextId = in.natural();
+    int countOrVersion = in.index();
+    if (countOrVersion <= nextId) {
+      importOldRows(in, countOrVersion);
+    } else if (countOrVersion == VERSION) {
+      openManifests(in);
+    } else {
+      throw new In.Malformed("arrangements of version " + countOrVersion);
+    }
+    live.values().forEach(one -> one.futureRows.countArrivals(one.rows.rows()));
+    account();
+  }
+
+  private void openManifests(In in) {
+    seed = in.fixed();
+    context = newContext();
+    nextId = in.natural();
     for (int left = in.index(); left > 0; left--) {
       long id = in.natural();
       ArrangementSpec spec = ArrangementSpec.read(in);
-      long expectedThrough = in.signed();
-      SharedArrangement one = open(id, spec, in.signed());
-      if (expectedThrough != Time.FOR_EVER) {
-        watchArrivals(one, expectedThrough);
-      }
-      one.log.restore(
-          in,
-          rows -> {
-            makeRoom();
-            long latest = one.rows.append(rows);
-            return new RowLog.Extent(latest, one.rows.head());
-          });
-      one.futureRows.countArrivals(one.rows.rows());
+      long floor = in.signed();
+      add(id, Arrangement.open(schema.get(), spec, context, Manifest.read(in)), floor);
+      var _ = TaggedFields.read(in);
     }
   }
 
-  /**
-   * Deletes the pieces of arrangements that no checkpoint names. To be called once, at the start.
-   */
-  void deleteOrphans() {
-    byte[] from = prefix;
-    for (long id : live.keySet()) {
-      RowLog.deleteIfAny(disk, from, prefixOf(id));
-      from = prefixOf(id + 1);
+  private void importOldRows(In in, int count) {
+    for (int left = count; left > 0; left--) {
+      long id = in.natural();
+      ArrangementSpec spec = ArrangementSpec.read(in);
+      var _ = in.signed(); // how far its backfill had come, which only saved work
+      SharedArrangement one = add(id, new Arrangement(schema.get(), spec, context), in.signed());
+      place
+          .oldRows()
+          .read(
+              id,
+              in,
+              rows -> {
+                one.rows.append(rows);
+                makeRoom();
+              });
+      one.flush();
+      LOG.info("Imported arrangement {} with {} rows into files", id, one.rows.rows());
     }
-    RowLog.deleteIfAny(disk, from, Space.after(prefix));
   }
 
   /** Gives the memory back at once, and leaves the disk as it is. */
   void close() {
-    live.values().forEach(one -> dismantling.add(one.rows.discard()));
     live.clear();
-    dismantling.forEach(DiscardedRows::abandon);
-    dismantling.clear();
-    values.abandon();
-    memory.add(-accountedBytes);
-    memory.addStored(-accountedStoredBytes);
-    accountedBytes = 0;
-    accountedStoredBytes = 0;
+    account();
   }
 
-  private SharedArrangement open(long id, ArrangementSpec spec, long floor) {
-    var arrangement =
-        new SharedArrangement(
-            id,
-            new Arrangement(schema.get(), spec, values, limits),
-            new RowLog(disk, prefixOf(id), limits.pieceBytes()),
-            floor);
+  private ArrangementContext newContext() {
+    return new ArrangementContext(place.files(), seed, limits);
+  }
+
+  private SharedArrangement add(long id, Arrangement rows, long floor) {
+    var arrangement = new SharedArrangement(id, rows, floor);
     live.put(id, arrangement);
     return arrangement;
   }
 
   private void account() {
-    long bytes = values.heapBytes();
+    long bytes = 0;
     long stored = 0;
     for (SharedArrangement one : live.values()) {
       bytes += one.rows.heapBytes();
-      stored += one.log.bytes();
-    }
-    for (DiscardedRows rows : dismantling) {
-      bytes += rows.heapBytes();
+      stored += one.rows.diskBytes();
     }
     memory.add(bytes - accountedBytes);
     accountedBytes = bytes;
     memory.addStored(stored - accountedStoredBytes);
     accountedStoredBytes = stored;
-  }
-
-  private byte[] prefixOf(long id) {
-    return new Out().raw(prefix).fixed(id).toBytes();
   }
 }

@@ -15,16 +15,17 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import dev.tallymark.storage.StoredFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ public final class Arrangements {
   }
 
   /** How much is arranged. */
-  public record Census(int arrangements, int readers, long rows, long bytes, int symbols) {}
+  public record Census(int arrangements, int readers, long rows, long bytes) {}
 
   /** A resting program may sift about a thousand new rows without being woken. */
   private static final long POLL_FUEL = 1_000;
@@ -54,8 +55,6 @@ public final class Arrangements {
   /** Most polls take a few microseconds. */
   private static final int POLLS_A_TASK = 32;
 
-  /** Rows leave the disk only after a checkpoint, and once the store has compacted them away. */
-  private static final long DISK_SETTLING_MILLIS = 120_000;
 
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
@@ -74,29 +73,30 @@ public final class Arrangements {
   /** What each table read when the checkpoint began that is being written, or was restored. */
   private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
-  /** These have been told to stop for want of room, and have yet to be removed. */
-  private final Set<Long> stopping = new HashSet<>();
-
-  private long diskSettlesAt = Long.MIN_VALUE;
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
 
-  /** It owns every key of the disk that starts with the prefix. */
+  /** Its rows lie in the shard's folder. */
   public Arrangements(
-      Host host, Schema schema, byte[] prefix, ArrangementMemory memory, ArrangementLimits limits) {
-    this(host, () -> schema, prefix, memory, limits);
+      Host host,
+      Schema schema,
+      LaneShard shard,
+      ArrangementMemory memory,
+      ArrangementLimits limits) {
+    this(host, () -> schema, shard, memory, limits);
   }
 
   /** For a schema that can grow. */
   public Arrangements(
       Host host,
       Supplier<Schema> schema,
-      byte[] prefix,
+      LaneShard shard,
       ArrangementMemory memory,
       ArrangementLimits limits) {
     this.host = host;
     store =
-        new ArrangementStore(schema, host.disk(), prefix, memory, limits, host.random().nextLong());
+        new ArrangementStore(
+            schema, RowPlace.of(host, shard), memory, limits, host.random().nextLong());
     intake = new RowIntake(store);
     this.limits = limits;
     batches = new RowBatch[workers().count()];
@@ -178,7 +178,7 @@ public final class Arrangements {
   }
 
   public void remove(long program) {
-    stopping.remove(program);
+
     for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
       reader.current.readers.remove(reader);
       reader.engine.close();
@@ -197,15 +197,6 @@ public final class Arrangements {
   public void poll() {
     pollReaders();
     store.makeRoom();
-    if (store.isOutOfMemory()) {
-      suspendSome(
-          "the rows of its window do not fit in the %d MiB that its lane has for arrangements on this node, nor on disk"
-              .formatted(store.limitBytes() >> 20));
-    } else if (host.clock().steadyMillis() >= diskSettlesAt
-        && store.isOutOfDisk()
-        && suspendSome("the rows of its window would fill the disk of a tally node")) {
-      diskSettlesAt = host.clock().steadyMillis() + DISK_SETTLING_MILLIS;
-    }
   }
 
   private void pollReaders() {
@@ -326,9 +317,14 @@ public final class Arrangements {
     }
   }
 
-  /** Deletes the rows on disk that no checkpoint names. To be called before any row is taken. */
-  public void deleteOrphans() {
-    store.deleteOrphans();
+  /** The files that it reads now. Just after a {@link #save}, they include all that that names. */
+  public List<StoredFile> files() {
+    return store.files();
+  }
+
+  /** Whether depots are being slowed for want of room on the disk. */
+  public boolean isShortOfRoom() {
+    return store.room() != RowRoom.AMPLE;
   }
 
   /** After the last program has been removed. */
@@ -341,8 +337,7 @@ public final class Arrangements {
         store.all().size(),
         (int) readers().count(),
         store.all().stream().mapToLong(one -> one.rows.rows()).sum(),
-        store.all().stream().mapToLong(one -> one.rows.heapBytes() + one.rows.diskBytes()).sum(),
-        store.symbols());
+        store.all().stream().mapToLong(one -> one.rows.heapBytes() + one.rows.diskBytes()).sum());
   }
 
   private SharedArrangement choose(Planned planned, ArrangedRead read) {
@@ -408,22 +403,6 @@ public final class Arrangements {
           .min()
           .ifPresent(one.futureRows::release);
     }
-  }
-
-  /** Says whether it did. Nobody goes while room is still coming free. */
-  private boolean suspendSome(String reason) {
-    raiseFloors();
-    if (!stopping.isEmpty()
-        || store.all().stream().anyMatch(one -> one.readers.isEmpty())
-        || store.dropSome()) {
-      return false;
-    }
-    for (ArrangementReader reader :
-        SuspensionChoice.readersToSuspend(store.all(), intake.backfilling(), intake.present())) {
-      stopping.add(reader.name.program());
-      reader.owner.stop(reason + "; shorten its window, or add tally nodes");
-    }
-    return !stopping.isEmpty();
   }
 
   private Stream<ArrangementReader> readers() {

@@ -310,9 +310,13 @@ public final class RowIntake {
   private SortedMap<Long, Long> stops(
       Collection<String> depots, Predicate<String> isHeard, long nowMillis) {
     var stops = new TreeMap<Long, Long>();
-    boolean isFull = !isEmpty() && store.isFull();
+    RowRoom room = isEmpty() ? RowRoom.AMPLE : store.room();
+    boolean isFull = room == RowRoom.RESERVED;
     withoutRoom.clear();
-    if (isFull || isCrowded()) {
+    if (room == RowRoom.NONE) {
+      withoutRoom.addAll(store.all());
+      store.ids().forEach(id -> stops.put(id, Time.NEVER));
+    } else if (room != RowRoom.AMPLE) {
       long allRows = store.all().stream().mapToLong(one -> one.rows.rows()).sum();
       for (SharedArrangement one : store.all()) {
         if (one.keepsForEver()) {
@@ -373,10 +377,6 @@ public final class RowIntake {
     one.rows.arrivals().expectThrough(Math.max(halfway, Saturating.subtract(present, HOUR_MILLIS)));
   }
 
-  private boolean isCrowded() {
-    return !isEmpty() && store.isCrowded();
-  }
-
   /** How far a depot has come, if it is far behind with an arrangement that the program reads. */
   public Optional<Meters.Backfill> backfillOf(long program, String depot, long nowMillis) {
     return frontier.backfillingAt(depot).stream()
@@ -406,7 +406,7 @@ public final class RowIntake {
         frontier.backfilling().stream().sorted().map(store::get).filter(Objects::nonNull).toList();
     var moving = new ArrayList<BackfillPacing.Backfill>();
     Long2LongMap slowest =
-        history.bytes() > LOW_HISTORY_BYTES || store.isOutOfMemory() || store.isOutOfDisk()
+        history.bytes() > LOW_HISTORY_BYTES || store.room() == RowRoom.NONE
             ? Long2LongMaps.EMPTY_MAP
             : frontier.slowestBackfills(isHeard, this::limitOf, nowMillis);
     for (SharedArrangement one : behind) {

@@ -7,17 +7,18 @@ import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.FutureRows;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One arrangement of a twin, with its rows on disk, its readers, and how far it reaches. */
+/** One arrangement of a twin, with its readers, and how far it reaches. */
 final class SharedArrangement {
   private static final long IN_STEP_MILLIS = 500;
 
   final long id;
   final Arrangement rows;
-  final RowLog log;
+
   final BackfillWindow backfill;
   final FutureRows futureRows;
   final List<ArrangementReader> readers = new ArrayList<>();
@@ -49,11 +50,12 @@ final class SharedArrangement {
   long inStepUntil = Long.MIN_VALUE;
 
   private long slowestClose;
+  private long heapWhenFlushed;
 
-  SharedArrangement(long id, Arrangement rows, RowLog log, long floor) {
+  SharedArrangement(long id, Arrangement rows, long floor) {
     this.id = id;
     this.rows = rows;
-    this.log = log;
+    heapWhenFlushed = rows.heapBytes();
     this.floor = floor;
     backfill = new BackfillWindow(floor);
     futureRows = new FutureRows(rows);
@@ -109,24 +111,30 @@ final class SharedArrangement {
 
   void append(byte[] encoded) {
     long before = rows.rows();
-    store(encoded);
+    rows.append(encoded);
     bytesReceived += encoded.length;
     backfill.count(rows.rows() - before);
     futureRows.countArrivals(rows.rows() - before);
   }
 
   /** Moves the far-future rows out of one old segment, and says whether there was one. */
-  boolean moveFutureRows() {
+  boolean moveFutureRows(long keptFrom) {
     if (cut == null) {
       return false;
     }
     futureRows.raiseHorizon(Math.max(cut.horizon(), cut.through(spec().stream())));
-    return futureRows.moveSome(floor, this::store);
+    return futureRows.moveSome(keptFrom, rows::append);
   }
 
-  private void store(byte[] encoded) {
-    long latest = rows.append(encoded);
-    log.append(encoded, new RowLog.Extent(latest, rows.head()));
+  /** About how much heap the rows take that are in no file yet. */
+  long bufferedBytes() {
+    return Math.max(0, rows.heapBytes() - heapWhenFlushed);
+  }
+
+  Manifest flush() {
+    Manifest manifest = rows.flush();
+    heapWhenFlushed = rows.heapBytes();
+    return manifest;
   }
 
   /** Whether it has every row that the other's cut covers. */

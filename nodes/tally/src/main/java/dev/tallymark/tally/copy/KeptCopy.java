@@ -3,18 +3,22 @@ package dev.tallymark.tally.copy;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.StoredFile;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An earlier checkpoint of a twin, with its rows and outboxes, in the pieces of a loan. It lies
- * beside the present checkpoint, and has a program that the twin has suspended since (I8).
+ * An earlier checkpoint of a twin, with its outboxes, in the pieces of a loan. It shares its files.
+ * It lies beside the present checkpoint, and has a program that the twin has suspended since (I8).
  */
 final class KeptCopy {
   private final Disk disk;
   private final byte[] prefix;
   private final byte[] holdingsKey;
   private final byte[] installingKey;
+  private final byte[] filesKey;
   private @Nullable Holdings holdings;
   private long pieces;
   private long bytes;
@@ -26,6 +30,7 @@ final class KeptCopy {
     this.prefix = prefix;
     holdingsKey = new Out().raw(prefix).octet(1).toBytes();
     installingKey = new Out().raw(prefix).octet(2).toBytes();
+    filesKey = new Out().raw(prefix).octet(3).toBytes();
   }
 
   /** After a restart. A copy that broke off is erased. */
@@ -68,8 +73,13 @@ final class KeptCopy {
     bytes += piece.length;
   }
 
-  void finish(byte[] summary) {
-    disk.write(new Batch().put(holdingsKey, summary));
+  /** None unless it is whole. */
+  List<StoredFile> files() {
+    return SavedFiles.read(disk, filesKey);
+  }
+
+  void finish(byte[] summary, Collection<StoredFile> files) {
+    disk.write(SavedFiles.write(filesKey, files).put(holdingsKey, summary));
     holdings = Holdings.decode(summary);
   }
 

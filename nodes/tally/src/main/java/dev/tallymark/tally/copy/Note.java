@@ -5,6 +5,9 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.FileRange;
+import dev.tallymark.storage.StoredFile;
+import java.util.List;
 
 /** What tally nodes say to each other about copies. Any of it may be lost or repeated. */
 public sealed interface Note {
@@ -31,6 +34,26 @@ public sealed interface Note {
   /** What was being copied has changed, so the pieces would not fit together. */
   record Withdrawn(long name) implements Note {}
 
+  /** These concern a twin's files. The answers have none. */
+  sealed interface AboutFiles extends Note {}
+
+  /** "Which files would a copy have now?" */
+  record ListFiles(long name) implements AboutFiles {}
+
+  record FileList(long name, List<StoredFile> files) implements AboutFiles {}
+
+  /** {@code freezes}: whether the loan of the checkpoint that names them is to go on. */
+  record PullBytes(long name, List<FileRange> ranges, boolean freezes) implements AboutFiles {
+    long bytes() {
+      return ranges.stream().mapToLong(FileRange::length).sum();
+    }
+  }
+
+  record Bytes(long name, byte[] body) implements AboutFiles {}
+
+  /** "What you sent for this file fails its checksum." */
+  record Doubt(StoredFile file) implements AboutFiles {}
+
   default void send(Host host, String to, LaneShard part) {
     Out out = part.write(new Out());
     switch (this) {
@@ -53,6 +76,13 @@ public sealed interface Note {
       case Piece(long name, byte[] body, byte[] next) ->
           out.octet(3).fixed(name).bytes(body).bytes(next);
       case Withdrawn(long name) -> out.octet(4).fixed(name);
+      case ListFiles(long name) -> out.octet(5).fixed(name);
+      case FileList(long name, List<StoredFile> files) ->
+          out.octet(6).fixed(name).list(files, StoredFile::write);
+      case PullBytes(long name, List<FileRange> ranges, boolean freezes) ->
+          out.octet(7).fixed(name).list(ranges, FileRange::write).flag(freezes);
+      case Bytes(long name, byte[] body) -> out.octet(8).fixed(name).bytes(body);
+      case Doubt(StoredFile file) -> file.write(out.octet(9));
     }
     host.network().send(to, Topic.COPY, out.toBytes());
   }
@@ -72,6 +102,11 @@ public sealed interface Note {
       case 2 -> new Pull(in.fixed(), in.bytes());
       case 3 -> new Piece(in.fixed(), in.bytes(), in.bytes());
       case 4 -> new Withdrawn(in.fixed());
+      case 5 -> new ListFiles(in.fixed());
+      case 6 -> new FileList(in.fixed(), in.list(StoredFile::read));
+      case 7 -> new PullBytes(in.fixed(), in.list(FileRange::read), in.flag());
+      case 8 -> new Bytes(in.fixed(), in.bytes());
+      case 9 -> new Doubt(StoredFile.read(in));
       default -> throw new In.Malformed("not about a copy");
     };
   }

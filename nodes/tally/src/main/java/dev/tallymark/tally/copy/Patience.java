@@ -31,8 +31,17 @@ public final class Patience {
   }
 
   /** To be told of every piece, also while no copy is under way. */
-  public void heard(Note.Piece piece) {
-    if (awaitsLatePiece && piece.name() == latePull) {
+  public void heard(Note note) {
+    switch (note) {
+      case Note.Piece piece -> heard(piece.name());
+      case Note.FileList list -> heard(list.name());
+      case Note.Bytes bytes -> heard(bytes.name());
+      default -> {}
+    }
+  }
+
+  private void heard(long reply) {
+    if (awaitsLatePiece && reply == latePull) {
       awaitsLatePiece = false;
       learnedMillis = Math.min(2 * (clock.steadyMillis() - lateSince), MOST_LEARNED_MILLIS);
     }

@@ -5,20 +5,27 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Network;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.FileRange;
+import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.exchange.Outbox;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * All that one shard's twin has on a node's disk: its checkpoint and its outboxes. It is lent and
- * installed as plain keys. While it is lent the twin neither saves nor trims, so the copy is what a
- * restart here would have found.
+ * All that one shard's twin has on a node's disk: its checkpoint and its outboxes, which are lent
+ * and installed as plain keys, and the files that the checkpoint names. While its keys are lent the
+ * twin neither saves nor trims, so the copy is what a restart here would have found.
  *
  * <p>It may also have a {@link KeptCopy} of an earlier checkpoint. That one is then lent, since the
  * present one lacks a program that the borrower could not get again.
@@ -39,7 +46,9 @@ public final class TwinStore {
   private final byte[] stagedPrefix;
   private final byte[] stagedWholeKey;
   private final byte[] forgottenKey;
+  private final byte[] filesKey;
   private final KeptCopy kept;
+  private final TwinFiles files;
 
   /**
    * By borrower. It asks again and again while a slow piece is read, and that is read only once.
@@ -62,6 +71,8 @@ public final class TwinStore {
     stagedPrefix = shard.keyIn(Space.STAGED).toBytes();
     stagedWholeKey = new Out().raw(stagedPrefix).octet(1).toBytes();
     forgottenKey = new Out().raw(checkpointKey(shard)).octet(3).toBytes();
+    filesKey = filesKey(shard);
+    files = new TwinFiles(host, shard.folderIn(host.files()), this::namedFiles);
     kept = new KeptCopy(disk, new Out().raw(stagedPrefix).octet(2).toBytes());
   }
 
@@ -76,6 +87,40 @@ public final class TwinStore {
 
   public static Optional<byte[]> holdingsOn(Disk disk, LaneShard shard) {
     return Optional.ofNullable(disk.get(holdingsKey(shard)));
+  }
+
+  /** Those that the checkpoint on that disk names. */
+  public static List<StoredFile> filesOn(Disk disk, LaneShard shard) {
+    return SavedFiles.read(disk, filesKey(shard));
+  }
+
+  public TwinFiles files() {
+    return files;
+  }
+
+  /** Those that the present checkpoint names. */
+  public Set<StoredFile> savedFiles() {
+    return new LinkedHashSet<>(SavedFiles.read(disk, filesKey));
+  }
+
+  /** To be written in one batch with the checkpoint that has these files, which must be durable. */
+  public Batch naming(List<StoredFile> saved) {
+    return SavedFiles.write(filesKey, saved);
+  }
+
+  /** Those of the present checkpoint and of the kept one. */
+  private Set<StoredFile> namedFiles() {
+    Set<StoredFile> named = savedFiles();
+    named.addAll(kept.files());
+    return named;
+  }
+
+  /** Whether a file of the present checkpoint is damaged. A damaged kept copy is given up. */
+  public boolean isDamaged() {
+    if (files.hasDamageIn(kept.files())) {
+      dropKept();
+    }
+    return files.hasDamageIn(savedFiles());
   }
 
   /** Empty without a checkpoint. */
@@ -94,6 +139,54 @@ public final class TwinStore {
 
   public boolean isLent() {
     return host.clock().steadyMillis() < lentUntil;
+  }
+
+  /** Answers a request for files. Those are read on another thread. */
+  public void lend(Note.AboutFiles request, Consumer<Note> reply) {
+    switch (request) {
+      case Note.ListFiles(long name) -> {
+        List<StoredFile> lent = kept().isPresent() ? kept.files() : List.copyOf(savedFiles());
+        if (!files.hasDamageIn(lent)) {
+          reply.accept(new Note.FileList(name, lent));
+        }
+      }
+      case Note.PullBytes pull -> lendBytes(pull, reply);
+      case Note.Doubt(StoredFile file) -> files.doubt(List.of(file));
+      case Note.FileList _, Note.Bytes _ -> {}
+    }
+  }
+
+  private void lendBytes(Note.PullBytes pull, Consumer<Note> reply) {
+    if (pull.bytes() > Network.MAX_BODY_BYTES / 2) {
+      throw new In.Malformed("a chunk too large to send");
+    }
+    if (pull.freezes() && isLent()) {
+      renewLoan();
+    }
+    files
+        .folder()
+        .read(
+            pull.ranges(),
+            bytes -> {
+              if (bytes.isPresent()) {
+                reply.accept(new Note.Bytes(pull.name(), bytes.get()));
+              } else {
+                files.doubt(pull.ranges().stream().map(FileRange::file).toList());
+                reply.accept(new Note.Withdrawn(pull.name()));
+              }
+            });
+  }
+
+  /** The checkpoint's list of files, if it is in this piece of a loan. */
+  Optional<List<StoredFile>> filesIn(byte[] piece) {
+    var in = new In(piece);
+    for (int left = in.index(); left > 0; left--) {
+      if (Arrays.equals(in.bytes(), filesKey)) {
+        return Optional.of(SavedFiles.decode(in.bytes()));
+      }
+      in.skip(in.natural());
+    }
+    return Optional.empty();
   }
 
   public Note lend(String borrower, Note.Pull pull) {
@@ -124,9 +217,13 @@ public final class TwinStore {
       lastPieces.put(borrower, piece);
     }
     // From now, since the reading may have taken longer than a loan lasts.
+    renewLoan();
+    return piece;
+  }
+
+  private void renewLoan() {
     long now = host.clock().steadyMillis();
     lentUntil = now + Patience.after(now - lentSince) + GRACE_MILLIS;
-    return piece;
   }
 
   private Note.Piece read(long name, int range, byte[] from) {
@@ -200,7 +297,7 @@ public final class TwinStore {
     kept.add(piece.body());
     keepingCursor = piece.next();
     if (keepingCursor.length == 0) {
-      kept.finish(holdings().orElseThrow());
+      kept.finish(holdings().orElseThrow(), savedFiles());
     }
     return true;
   }
@@ -270,6 +367,7 @@ public final class TwinStore {
    * plans which were not stored, and which this build's planner need not make again.
    */
   public void dropUnusable() {
+    files.checkAll();
     kept.restore();
     if (kept.installing().isPresent()) {
       installKept();
@@ -287,6 +385,10 @@ public final class TwinStore {
     dropKept();
     disk.write(erasure().delete(partialKey).delete(version1HoldingsKey));
     disk.sync(() -> {});
+  }
+
+  private static byte[] filesKey(LaneShard shard) {
+    return new Out().raw(checkpointKey(shard)).octet(4).toBytes();
   }
 
   private static byte[] holdingsKey(LaneShard shard) {

@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -27,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Saves a twin one program at a time, while it goes on working.
  *
  * <p>What the twin has been given is noted first, each program is saved when it is next at rest,
- * and what the twin has sent is noted last. So no claim is newer than the state behind it, and no
- * state is newer than the outboxes (I4). After a restart, what came in between comes again, as a
- * repeat.
+ * then the rows are written to files and synced, and what the twin has sent is noted last. So no
+ * claim is newer than the state behind it, and no state is newer than the outboxes (I4). After a
+ * restart, what came in between comes again, as a repeat.
  */
 final class Checkpoints {
   /** The parts of a twin that are not its programs. */
@@ -98,6 +99,7 @@ final class Checkpoints {
 
   private final Host host;
   private final Blob blob;
+  private final TwinStore store;
   private final KnownSchema schemas;
   private final KnownStatics statics;
   private final Evaluations evaluations;
@@ -107,6 +109,10 @@ final class Checkpoints {
   private final Alarm step;
   private @Nullable Saving saving;
   private @Nullable ProgramSave writing;
+
+  /** No program may be saved after these, or its cut could be ahead of them. */
+  private @Nullable RowSave rows;
+
   private long spentMillis;
 
   /** What the programs have put into this checkpoint so far, and what they held then. */
@@ -126,12 +132,14 @@ final class Checkpoints {
   Checkpoints(
       Host host,
       LaneShard shard,
+      TwinStore store,
       Genesis genesis,
       Evaluations evaluations,
       Places places,
       DiskRoom room,
       BooleanSupplier isFirstTwin) {
     this.host = host;
+    this.store = store;
     this.evaluations = evaluations;
     this.places = places;
     this.room = room;
@@ -145,11 +153,6 @@ final class Checkpoints {
 
   static byte[] keyOf(LaneShard shard) {
     return TwinStore.checkpointKey(shard);
-  }
-
-  /** The blob's own keys go on from its key with 0 or 1. */
-  static byte[] rowsKeyOf(LaneShard shard) {
-    return new Out().raw(keyOf(shard)).octet(2).toBytes();
   }
 
   Optional<Restored> restore() {
@@ -188,6 +191,25 @@ final class Checkpoints {
     touch();
     mustBegin = true;
     step.within(0);
+  }
+
+  /** The files that the twin reads, and those that the checkpoint under way is going to name. */
+  Set<StoredFile> filesInUse() {
+    var files = new LinkedHashSet<>(evaluations.arrangements().files());
+    if (rows != null) {
+      files.addAll(rows.files());
+    }
+    return files;
+  }
+
+  /** Rows that have been dropped leave the disk only once no checkpoint names their files. */
+  void releaseDroppedFiles() {
+    if (saving == null && !filesInUse().equals(store.savedFiles())) {
+      touch();
+      if (evaluations.arrangements().isShortOfRoom()) {
+        hurry();
+      }
+    }
   }
 
   boolean isUnderWay() {
@@ -244,7 +266,7 @@ final class Checkpoints {
     }
     long start = now();
     int most = 1 + evaluations.all().size() / STEPS;
-    for (int i = 0; i < most && now() - start <= STEP_MILLIS; i++) {
+    for (int i = 0; rows == null && i < most && now() - start <= STEP_MILLIS; i++) {
       saveOne(saving);
     }
     spentMillis += Math.min(now() - start, LONGEST_STEP_MILLIS);
@@ -253,12 +275,9 @@ final class Checkpoints {
             && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
             && !places.mustSaveAll();
     if (saving.left.stream().allMatch(program -> impatient && evaluations.strains(program.id()))) {
-      finish(saving);
-      evaluations.arrangements().endCheckpoint();
-      saving = null;
-      mustEnd = false;
-      awaitTurn();
+      saveRowsAndFinish(saving);
     } else {
+      rows = null;
       long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
       step.within(
           mustBegin || mustEnd || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
@@ -267,7 +286,22 @@ final class Checkpoints {
     }
   }
 
+  private void saveRowsAndFinish(Saving current) {
+    if (rows == null) {
+      rows = new RowSave(evaluations.arrangements(), store.files().folder(), () -> step.within(0));
+    }
+    if (rows.isDurable()) {
+      finish(current, rows);
+      evaluations.arrangements().endCheckpoint();
+      saving = null;
+      rows = null;
+      mustEnd = false;
+      awaitTurn();
+    }
+  }
+
   private void abandon() {
+    rows = null;
     if (writing != null) {
       writing.abandon(evaluations);
       writing = null;
@@ -343,7 +377,7 @@ final class Checkpoints {
     }
   }
 
-  private void finish(Saving saving) {
+  private void finish(Saving saving, RowSave rows) {
     var all = new Out();
     schemas.changes().write(all);
     List<StaticTable.Rows> tables =
@@ -356,11 +390,14 @@ final class Checkpoints {
     all.bytes(saving.given);
     places.writeSent(all);
     byte[] programs =
-        evaluations.describe(saving.version, saving.saved, List.copyOf(saving.left), saving.gone);
+        evaluations.describe(
+            saving.version, saving.saved, List.copyOf(saving.left), saving.gone, rows.manifests());
     if (evaluations.hasPackedAnswers()) {
       saving.draft.add(evaluations::writePackedAnswers);
     }
-    saving.draft.commit(List.of(out -> out.write(all.toBytes()), out -> out.write(programs)));
+    saving.draft.commit(
+        List.of(out -> out.write(all.toBytes()), out -> out.write(programs)),
+        store.naming(rows.files()));
     room.saved(writtenBytes, writtenStateBytes);
     places.committed(
         Stream.concat(saving.left.stream().map(Deployment::id), saving.gone.stream()).toList());

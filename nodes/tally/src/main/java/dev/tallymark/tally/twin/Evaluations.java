@@ -384,7 +384,11 @@ final class Evaluations {
 
   /** The section that {@link #restore} reads before those of the saved programs. */
   byte[] describe(
-      long asOfVersion, List<Deployment> saved, List<Deployment> leftOut, List<Long> gone) {
+      long asOfVersion,
+      List<Deployment> saved,
+      List<Deployment> leftOut,
+      List<Long> gone,
+      byte[] rows) {
     // One that was suspended since it was saved gets another try.
     var stopped = new TreeMap<>(suspended);
     saved.forEach(program -> stopped.remove(program.id()));
@@ -397,7 +401,7 @@ final class Evaluations {
         .list(saved, Deployment::write)
         .list(stopped.values(), Suspended::write)
         .list(leftOut, Deployment::write)
-        .bytes(arrangements.save())
+        .bytes(rows)
         .toBytes();
   }
 

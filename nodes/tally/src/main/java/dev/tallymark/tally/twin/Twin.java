@@ -30,6 +30,8 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.storage.DamagedFile;
+import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
@@ -45,6 +47,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -182,11 +185,7 @@ public final class Twin {
     heartbeat = new Alarm(host.clock(), this::beat);
     var arrangements =
         new Arrangements(
-            host,
-            genesis::schema,
-            Checkpoints.rowsKeyOf(place),
-            kennel.arrangementMemory(),
-            ArrangementLimits.DEFAULT);
+            host, genesis::schema, place, kennel.arrangementMemory(), ArrangementLimits.DEFAULT);
     frontier =
         new Frontier(
             host,
@@ -227,10 +226,10 @@ public final class Twin {
                 WaitingSearch.begin(genesis.schema(), frontier, evaluations, budgets, program));
     checkpoints =
         new Checkpoints(
-            host, place, genesis, evaluations, new Places(), diskRoom, this::isFirstTwin);
+            host, place, store, genesis, evaluations, new Places(), diskRoom, this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
-      arrangements.deleteOrphans();
+
       outboxes =
           new Outboxes(
               host,
@@ -253,10 +252,17 @@ public final class Twin {
     } catch (Blob.Unreadable | In.Malformed e) {
       stopAllButOutboxes();
       throw e instanceof Blob.Unreadable ? e : new Blob.Unreadable(e);
+    } catch (DamagedFile | InternalError e) {
+      stopAllButOutboxes();
+      throw e;
     }
     programs = evaluations.ids();
-
-    follow(fleet);
+    try {
+      follow(fleet);
+    } catch (DamagedFile | InternalError e) {
+      stop();
+      throw e;
+    }
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
@@ -326,6 +332,10 @@ public final class Twin {
     outboxes.to(receiver).saved(from, trail);
   }
 
+  public Set<StoredFile> filesInUse() {
+    return checkpoints.filesInUse();
+  }
+
   public Lacks lacks() {
     return lacks;
   }
@@ -343,6 +353,7 @@ public final class Twin {
   /** Whether it counts as one of its shard's two copies. */
   public boolean isGood() {
     return savings.isGood()
+        && !store.files().isChecking()
         && !lacks.any()
         && suspendedAlone().isEmpty()
         && fence.isSettled()
@@ -685,6 +696,7 @@ public final class Twin {
     } else if (outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
     }
+    checkpoints.releaseDroppedFiles();
     saveClosesAhead();
     dropKeptIfNeedless();
     savings.trim(evaluations.version());

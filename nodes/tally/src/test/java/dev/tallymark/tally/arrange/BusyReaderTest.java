@@ -13,10 +13,11 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -68,10 +69,10 @@ class BusyReaderTest {
   @Test
   void aProgramThatIsNotAtRestIsToldOfNewRowsToo() throws IOException {
     Host host = new World(1).start("twin", made -> made).node();
-    var memory = new ArrangementMemory(Long.MAX_VALUE, Long.MAX_VALUE, host.disk().scratch());
+    var memory = new ArrangementMemory(Long.MAX_VALUE);
     var arrangements =
         new Arrangements(
-            host, SCHEMA, Space.SHARD.key().toBytes(), memory, ArrangementLimits.DEFAULT);
+            host, SCHEMA, new LaneShard(Lane.NORMAL, 0), memory, ArrangementLimits.DEFAULT);
     var owner = new BusyOwner();
     var planned =
         Planned.of(new Deployment(1, "p", SILENT, 0), SmallFleet.genesis(SCHEMA, 1, 0, 1, 1));

@@ -9,12 +9,13 @@ import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.seal.Cut;
@@ -36,8 +37,8 @@ class HistoryRowsTest {
       new Arrangements(
           host,
           BusyReaderTest.SCHEMA,
-          Space.SHARD.key().toBytes(),
-          new ArrangementMemory(Long.MAX_VALUE, Long.MAX_VALUE, host.disk().scratch()),
+          new LaneShard(Lane.NORMAL, 0),
+          new ArrangementMemory(Long.MAX_VALUE),
           ArrangementLimits.DEFAULT);
   private final RowIntake intake = arrangements.intake();
   private final BusyReaderTest.BusyOwner reader = new BusyReaderTest.BusyOwner();

@@ -15,7 +15,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -24,6 +24,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.node.link.RowOrder;
@@ -31,6 +32,7 @@ import dev.tallymark.oracle.Case;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.FileStore;
 import dev.tallymark.tally.exchange.Mostly;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -143,7 +145,7 @@ final class SharedTwinTrial {
     // Closes after the time of day count as closes ahead.
     world.setWallMillis(among(0, 20, 1 << 30));
     machine = world.start("twin", host -> host);
-    machine.disk().setScratchCapacity(1L << 30);
+
     arrangements = newArrangements();
   }
 
@@ -197,19 +199,18 @@ final class SharedTwinTrial {
     List.copyOf(running.keySet()).forEach(this::remove);
     assertThat(tidied())
         .as("what is left with no programs")
-        .isEqualTo(new Arrangements.Census(0, 0, 0, 0, 0));
+        .isEqualTo(new Arrangements.Census(0, 0, 0, 0));
     arrangements.beginCheckpoint();
     arrangements.save();
-    arrangements.endCheckpoint();
-    assertThat(machine.disk().items()).as("what is left on the disk").isEmpty();
+    endCheckpoint();
+    assertThat(machine.disk().files().names()).as("what is left on the disk").isEmpty();
     return new Use(arranged, shared, forgot, answers.values().stream().mapToLong(Set::size).sum());
   }
 
   private Arrangements newArrangements() {
     Host host = machine.node();
-    var memory =
-        new ArrangementMemory(spills ? 0 : Long.MAX_VALUE, Long.MAX_VALUE, host.disk().scratch());
-    return new Arrangements(host, schema, Space.SHARD.key().toBytes(), memory, limits);
+    var memory = new ArrangementMemory(spills ? 0 : Long.MAX_VALUE);
+    return new Arrangements(host, schema, new LaneShard(Lane.NORMAL, 0), memory, limits);
   }
 
   private void tidy() {
@@ -428,9 +429,16 @@ final class SharedTwinTrial {
       }
     }
     saved = new Checkpoint(saving, arrangements.save());
-    arrangements.endCheckpoint();
+    endCheckpoint();
     saving = null;
     maybe(crashesAfterASave, this::crash);
+  }
+
+  private void endCheckpoint() {
+    arrangements.endCheckpoint();
+    FileStore folder = new LaneShard(Lane.NORMAL, 0).folderIn(machine.node().files());
+    var named = Set.copyOf(arrangements.files());
+    folder.list().stream().filter(file -> !named.contains(file)).forEach(folder::delete);
   }
 
   private void crash() {
@@ -444,7 +452,7 @@ final class SharedTwinTrial {
     if (saved != null) {
       arrangements.restore(new In(saved.arrangements));
     }
-    arrangements.deleteOrphans();
+
     Saving last = saved != null ? saved.programs : new Saving(Map.of(), Map.of());
     for (boolean restored : List.of(true, false)) {
       for (Running one : before) {

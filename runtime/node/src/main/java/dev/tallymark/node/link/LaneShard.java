@@ -4,6 +4,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.FileStore;
 
 /**
  * One lane of one shard, which a tally node runs as a twin of its own.
@@ -32,6 +33,10 @@ public record LaneShard(Lane lane, int shard) {
   /** Starts its keys in a space. */
   public Out keyIn(Space space) {
     return space.key(lane).fixed(shard);
+  }
+
+  public FileStore folderIn(FileStore files) {
+    return files.folder(lane.word() + "-" + shard);
   }
 
   public Out write(Out out) {

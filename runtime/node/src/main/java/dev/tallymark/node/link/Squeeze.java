@@ -81,11 +81,7 @@ public final class Squeeze {
     return body;
   }
 
-  /** For a node's own disk, so of any length. */
-  public static byte[] packToStore(byte[] items) {
-    return items.length < WORTHWHILE_BYTES ? plain(items) : compress(items);
-  }
-
+  /** From a node's own disk, so of any length. */
   public static byte[] unpackStored(byte[] body) {
     return unpackOne(body, Integer.MAX_VALUE);
   }

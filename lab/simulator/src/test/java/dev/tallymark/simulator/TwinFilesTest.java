@@ -1,0 +1,233 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.FakeFiles;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.storage.StoredFile;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.TwinStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The facts have expired, so the files of the twins t0 and t1 are all that is left of them (I8).
+ */
+class TwinFilesTest {
+  private static final LaneShard SHARD = new LaneShard(Lane.NORMAL, 0);
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 1);
+  private final Deployment missing = fleet.deploy("missing", example("missing"));
+  private final Random random = new Random(1);
+  private final List<String> lost = new ArrayList<>();
+  private long fetchedBytes;
+  private long now = 5 * HOUR;
+
+  @BeforeEach
+  void expireScansThatAreStillPending() {
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    scan(2_000, HOUR);
+    fleet.close(now, "d000");
+    fleet.world.run(45_000);
+    assertThat(fleet.member("d000-a").node().log().start()).isPositive();
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.COPY
+                  && Moves.noteIn(message) instanceof Note.Bytes bytes) {
+                fetchedBytes += bytes.body().length;
+              }
+            });
+  }
+
+  @Test
+  void atEveryMomentTheDurableCheckpointNamesOnlyDurableFiles() {
+    fleet.tally("t0").disk().setSyncMillis(2_000, 2_000);
+    files("t0").setMillis(5_000, 5_000);
+    for (int day = 1; day <= 4; day++) {
+      scan(100, now + 1);
+      now += 25 * HOUR;
+      fleet.close(now - 2 * HOUR, "d000");
+      assertThat(fleet.world.runUntil(() -> !saved("t0").allMatch(files("t0")::isSynced), 40_000))
+          .isFalse();
+    }
+    fleet.world.run(40_000);
+    assertThat(files("t0").names()).containsExactlyInAnyOrderElementsOf(saved("t0").toList());
+    assertAnsweredBy("t0");
+  }
+
+  @Test
+  void aRestartFetchesNothingAndDeletesWhatNoCheckpointNames() {
+    files("t0").setMillis(500, 500);
+    scan(100, now + 1);
+    assertThat(fleet.world.runUntil(() -> hasASyncedOrphan("t0"), 20_000)).isTrue();
+    fleet.tally("t0").powerCut();
+    fleet.tally("t0").start();
+    fleet.world.run(40_000);
+
+    assertThat(fetchedBytes).isZero();
+    assertThat(files("t0").names()).containsExactlyInAnyOrderElementsOf(saved("t0").toList());
+    assertAnsweredBy("t0");
+  }
+
+  @Test
+  void damageThatAProgramMeetsCostsACopyAndNoAnswer() {
+    saved("t0").forEach(this::damageAllOf);
+    fleet.close(40 * HOUR, "d000");
+    fleet.world.run(30_000);
+
+    assertThat(fetchedBytes).isPositive();
+    assertThat(fleet.tally("t0").starts()).as("its other lanes go on").isOne();
+    assertAnsweredBy("t0");
+  }
+
+  @Test
+  void damageThatNothingReadsIsMendedInTimeForTheOtherTwinsLoss() {
+    files("t0").damage(largest("t0"), 0);
+    fleet.world.run(40_000);
+    fleet.wipeAndStart("t1");
+    fleet.world.run(30_000);
+
+    assertAnsweredBy("t1");
+  }
+
+  @Test
+  void soIsAFileThatHasGoneMissing() {
+    files("t0").lose(largest("t0"));
+    fleet.world.run(40_000);
+    fleet.tally("t1").crash();
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+
+    assertAnsweredBy("t0");
+  }
+
+  @Test
+  void aTwinIsNoFullCopyUntilItHasReadItsFiles() {
+    fleet.tally("t0").crash();
+    files("t0").setMillis(60_000, 60_000);
+    fleet.tally("t0").start();
+    fleet.world.run(100);
+    files("t0").setMillis(1, 1);
+
+    assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 55_000)).isFalse();
+    assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 10_000)).isTrue();
+  }
+
+  @Test
+  void theLastCopiesAreKeptWhileTheyAreDamagedAndServeAgainIfThatPasses() {
+    List<String> twins = List.of("t0", "t1");
+    List<FakeFiles.Name> harmed = twins.stream().map(this::largest).toList();
+    IntStream.range(0, 2).forEach(i -> files(twins.get(i)).damage(harmed.get(i), 0));
+    fleet.world.run(120_000);
+    assertThat(fleet.tally("t0").node().isWhole()).isFalse();
+
+    IntStream.range(1, 256).forEach(_ -> files("t0").damage(harmed.getFirst(), 0));
+    fleet.world.run(60_000);
+    assertAnsweredBy("t1");
+  }
+
+  @Test
+  void aDamagedFileIsNotCopied() {
+    fleet.wipeAndStart("t1");
+    FakeFiles.Name harmed = largest("t0");
+    files("t0").damage(harmed, (int) harmed.file().bytes() / 2);
+
+    assertThat(
+            fleet.world.runUntil(
+                () -> TwinStore.hasCheckpoint(fleet.tally("t1").disk().durableView(), SHARD),
+                60_000))
+        .isFalse();
+    assertThat(fetchedBytes).isBetween(1L, 3 * files("t0").bytes());
+  }
+
+  @Test
+  void aSecondCopyFetchesOnlyWhatIsLacking() {
+    scan(10, now + 1);
+    fleet.world.run(25_000);
+    fleet.wipeAndStart("t1");
+    fleet.world.run(30_000);
+    assertThat(fetchedBytes).isEqualTo(files("t0").bytes());
+
+    fetchedBytes = 0;
+    FakeFiles.Name smallest =
+        saved("t1").min(Comparator.comparingLong(name -> name.file().bytes())).orElseThrow();
+    files("t1").damage(smallest, 0);
+    fleet.world.run(40_000);
+
+    assertThat(fetchedBytes).isEqualTo(smallest.file().bytes());
+    assertAnsweredBy("t1");
+  }
+
+  @Test
+  void aCopyThatHasNoRoomWaitsForIt() {
+    fleet.tally("t1").wipe();
+    files("t1").setCapacity(files("t0").bytes() - 1);
+    fleet.tally("t1").start();
+    fleet.world.run(60_000);
+    assertThat(fleet.tally("t1").starts()).isEqualTo(2);
+
+    files("t1").setCapacity(1 << 30);
+    fleet.world.run(30_000);
+    assertAnsweredBy("t1");
+  }
+
+  private void assertAnsweredBy(String twin) {
+    fleet.tally(twin.equals("t0") ? "t1" : "t0").crash();
+    scan(1, now + 50 * HOUR);
+    fleet.close(now + 100 * HOUR, "d000");
+    assertThat(
+            fleet.answers(twin, missing).stream()
+                .map(row -> (String) row.getFirst())
+                .sorted()
+                .toList())
+        .isEqualTo(lost.stream().sorted().toList());
+    assertThat(fleet.tally(twin).node().suspended(missing)).isEmpty();
+  }
+
+  private void scan(int count, long at) {
+    List<String> parcels = random.longs(count).mapToObj(Long::toHexString).toList();
+    lost.addAll(parcels);
+    fleet.scans(parcels, "d000", at, "arrive");
+  }
+
+  private boolean hasASyncedOrphan(String twin) {
+    return files(twin).names().stream()
+        .filter(files(twin)::isSynced)
+        .anyMatch(name -> saved(twin).noneMatch(name::equals));
+  }
+
+  private void damageAllOf(FakeFiles.Name name) {
+    for (int offset = 0; offset < name.file().bytes(); offset += 64) {
+      files("t0").damage(name, offset);
+    }
+  }
+
+  private FakeFiles.Name largest(String twin) {
+    return saved(twin).max(Comparator.comparingLong(name -> name.file().bytes())).orElseThrow();
+  }
+
+  private Stream<FakeFiles.Name> saved(String twin) {
+    List<StoredFile> named = TwinStore.filesOn(fleet.tally(twin).disk().durableView(), SHARD);
+    return named.stream().map(file -> new FakeFiles.Name("normal-0", file));
+  }
+
+  private FakeFiles files(String twin) {
+    return fleet.tally(twin).disk().files();
+  }
+}
