@@ -1,6 +1,5 @@
 package dev.tallymark.node;
 
-import dev.tallymark.engine.arrange.SpillPages;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 
@@ -8,7 +7,7 @@ import java.util.Optional;
  * Pages on a node's disk that are read and written as memory, for state that outgrows the heap.
  * What is in them ends with the node, so it is never synced and never recovered. For any thread.
  */
-public interface Scratch extends SpillPages {
+public interface Scratch {
   Scratch NONE =
       new Scratch() {
         @Override
@@ -26,8 +25,10 @@ public interface Scratch extends SpillPages {
       };
 
   /** A page of zeros, as {@link dev.tallymark.engine.Pages} has them. Empty if the disk is full. */
-  @Override
   Optional<MemorySegment> take();
+
+  /** Nobody touches the page again. */
+  void give(MemorySegment page);
 
   /** About how much more can be taken. */
   long roomBytes();

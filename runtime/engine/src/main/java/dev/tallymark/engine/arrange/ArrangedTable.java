@@ -5,7 +5,10 @@ import dev.tallymark.engine.RowSource;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.key.ClockIndex;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,25 +94,36 @@ final class ArrangedTable implements RowSource {
 
   /** Walks the links of an ordinary key, and the index of a hot one. */
   private final class KeySearch implements Search {
-    private @Nullable TimeIndex index;
+    /** Most searches end at their first row, so each look at the index takes twice as many. */
+    private static final int MOST_ROWS_PER_LOOK = 64;
+
+    private byte[] key = {};
     private long position = Arrangement.NONE;
+
+    // Of a hot key: the entry that was looked at last, and some that follow it.
+    private ClockIndex.@Nullable Entry last;
+    private Iterator<ClockIndex.Entry> ahead = Collections.emptyIterator();
+    private int rowsPerLook;
     private long from;
     private long through;
     private long steps;
 
     @Override
-    public void start(byte[] key, long earliest, long latest) {
-      searchListeners.forEach(listener -> listener.accept(key));
-      int id = arrangement.findKey(key);
-      index = arrangement.indexOf(id);
-      position = index == null ? arrangement.lastRowOf(id) : Arrangement.NONE;
+    public void start(byte[] wanted, long earliest, long latest) {
+      searchListeners.forEach(listener -> listener.accept(wanted));
+      Arrangement.Key found = arrangement.findKey(wanted);
+      key = wanted;
       from = Math.max(earliest, since);
       through = latest;
+      position = found.lastRow();
+      last = found.isHot() ? new ClockIndex.Entry(found.id(), from, Arrangement.NONE) : null;
+      ahead = Collections.emptyIterator();
+      rowsPerLook = 1;
     }
 
     @Override
     public byte @Nullable [] next() {
-      return index == null ? nextByLink() : nextByTime(index);
+      return last == null ? nextByLink() : nextByTime(last);
     }
 
     @Override
@@ -124,23 +138,47 @@ final class ArrangedTable implements RowSource {
         long clock = arrangement.get(current, arrangement.clockColumn());
         position = arrangement.previous(current);
         if (from <= clock && clock <= through) {
-          return row(current);
+          return rowOfKey(current);
         }
       }
       return null;
     }
 
-    private byte @Nullable [] nextByTime(TimeIndex byTime) {
-      while (byTime.after(new TimeIndex.Entry(from, position)) instanceof TimeIndex.Entry entry
-          && entry.clock() <= through) {
+    /** Once the key's last row has been dropped, its id may be another key's. */
+    private byte @Nullable [] nextByTime(ClockIndex.Entry after) {
+      for (ClockIndex.Entry entry = after;
+          position >= arrangement.tail() && hasMoreAfter(entry); ) {
         steps++;
-        from = entry.clock();
-        position = entry.position();
-        if (position >= arrangement.tail()) {
-          return row(position);
+        entry = ahead.next();
+        last = entry;
+        if (entry.position() >= arrangement.tail()) {
+          return rowOfKey(entry.position());
         }
       }
       return null;
+    }
+
+    private boolean hasMoreAfter(ClockIndex.Entry entry) {
+      if (!ahead.hasNext() && rowsPerLook > 0) {
+        rowsPerLook = Math.min(2 * rowsPerLook, MOST_ROWS_PER_LOOK);
+        List<ClockIndex.Entry> found = arrangement.hotRows().after(entry, through, rowsPerLook);
+        rowsPerLook = found.size() < rowsPerLook ? 0 : rowsPerLook;
+        ahead = found.iterator();
+      }
+      return ahead.hasNext();
+    }
+
+    /** The key's text is at hand, and need not be looked up. */
+    private byte[] rowOfKey(long row) {
+      out.clear();
+      for (int column : columns) {
+        if (column == arrangement.keyColumn()) {
+          out.raw(key);
+        } else {
+          arrangement.write(row, column, out);
+        }
+      }
+      return out.toBytes();
     }
   }
 }

@@ -1,139 +1,105 @@
 package dev.tallymark.engine.arrange;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.TaggedFields;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.DamagedFile;
-import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Manifest;
 import dev.tallymark.storage.StoredFile;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import dev.tallymark.storage.key.ClockIndex;
+import dev.tallymark.storage.key.KeyIds;
+import dev.tallymark.storage.key.KeyProbe;
+import dev.tallymark.storage.row.ColumnKind;
+import dev.tallymark.storage.row.Segment;
+import dev.tallymark.storage.row.Segments;
+import dev.tallymark.storage.row.Symbols;
+import dev.tallymark.storage.table.RowTable;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * The rows of one stream, kept once for all the programs that read them by one key.
+ * The rows of one stream, kept once for all the programs that read them by one key, in a {@link
+ * RowTable}. A row is named by its position. It may be here twice, since a depot may send it twice.
  *
- * <p>Rows lie in order of arrival and never change, so a row is named by its position. Each links
- * back to the previous row of its key. A row may be here twice, since a depot may send it twice.
- * Rows leave oldest first, a segment at a time.
+ * <p>Any threads may read it at once, while its owner does not append, flush, drop or compact.
+ * Every call may throw {@link DamagedFile}.
  */
 public final class Arrangement {
-  /** Stands for no position. It is below every real one. */
-  static final long NONE = -1;
+  /** Stands for no position, and for no key. It is below every real one. */
+  static final long NONE = KeyIds.NONE;
 
-  // A row's first field is the distance to its key's previous row, or zero. Its columns follow.
-  private static final int LINK = 0;
-
-  // A key's word holds the position of its last row, and below that a count that stops when hot.
-  private static final int COUNT_BITS = 8;
-  private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
-
-  /** So many dropped rows are forgotten at a time. Each may read a key that is on the disk. */
-  static final int ROWS_PER_SLICE = 256;
+  /** The least clock between two positions, which many cursors ask for in turn. */
+  private record Earliest(long start, long end, long clock) {}
 
   private final ArrangementSpec spec;
-  private final ValueDictionary values;
   private final long serial;
-  private final int segmentBits;
-  private final int hotKeyRows;
-  private final int keyColumn;
-  private final int clockColumn;
-  private final SymbolTable keys;
-  private final Int2ObjectOpenHashMap<TimeIndex> hotKeys = new Int2ObjectOpenHashMap<>(0);
+  private final RowTable table;
+  private final Segments segments;
   private final RowDecoder decoder;
-  private final long[] row;
-  private final long[] appended = new long[RowDecoder.BATCH_ROWS];
-  private final long[] clocks = new long[RowDecoder.BATCH_ROWS];
+  private final RowExpiry expiry;
   private final ArrivalOrder arrivals;
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
   private final Map<List<BatchOperator>, RefutedRows> refutations = new HashMap<>();
-
-  // A ring, indexed by the number of a segment.
-  private @Nullable Segment[] segments = new Segment[1];
-  private final Out unwritten = new Out();
-  private final List<StoredFile> files = new ArrayList<>();
-  private @Nullable FileStore folder;
-  private long tail;
-  private long head;
-
-  /** It lies below the tail, and its rows from {@code nextToForget} on still hold their symbols. */
-  private @Nullable Segment dropped;
-
-  private long nextToForget;
-  private long nextToSpill;
-  private long rows;
-  private long segmentBytes;
-  private long diskBytes;
-  private long indexBytes;
-  private long leastClock = Long.MAX_VALUE;
-  private long greatestClock = Long.MIN_VALUE;
-
-  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
-  private long prefetched;
-
-  public Arrangement(
-      Schema schema, ArrangementSpec spec, ValueDictionary values, ArrangementLimits limits) {
-    this.spec = spec;
-    this.values = values;
-    serial = values.nextSerial();
-    segmentBits = limits.segmentBits();
-    hotKeyRows = limits.hotKeyRows();
-    keyColumn = spec.keyIndex();
-    clockColumn = spec.clockIndex(schema);
-    keys = new SymbolTable(values.seed(), values.disk());
-    decoder = new RowDecoder(spec.types(schema), keyColumn, keys, values);
-    row = new long[fieldOf(spec.width())];
-    arrivals = new ArrivalOrder(limits.earlyKeys());
-  }
+  private volatile Earliest lastEarliest = new Earliest(NONE, NONE, 0);
 
   public Arrangement(Schema schema, ArrangementSpec spec, ArrangementContext context) {
-    this(schema, spec, context.values, context.limits);
-    folder = context.files;
+    this(
+        schema,
+        spec,
+        context,
+        kinds ->
+            new RowTable(
+                kinds, context.files, context.workers, context.seed, context.limits.table()));
   }
 
-  /** Has the rows that the manifest's arrangement had, but not always at the same positions. */
+  private Arrangement(
+      Schema schema,
+      ArrangementSpec spec,
+      ArrangementContext context,
+      Function<List<ColumnKind>, RowTable> newTable) {
+    this.spec = spec;
+    serial = context.nextSerial();
+    decoder = new RowDecoder(spec.types(schema), spec.keyIndex());
+    table = newTable.apply(decoder.kinds(spec.clockIndex(schema)));
+    Invariant.check(table.seed() == context.seed, "the arrangements of a twin hash keys alike");
+    segments = table.segments();
+    var stream = (Relation.Stream) schema.streams().get(spec.stream()).kind();
+    expiry = new RowExpiry(table, stream.offsite());
+    arrivals = new ArrivalOrder(context.limits.earlyKeys());
+  }
+
+  /** The arrangement as it was flushed, here or on a peer. It maps the files, and reads no row. */
   public static Arrangement open(
       Schema schema, ArrangementSpec spec, ArrangementContext context, Manifest manifest) {
-    var opened = new Arrangement(schema, spec, context.values, context.limits);
-    for (StoredFile file : manifest.files()) {
-      MemorySegment contents = context.files.map(file);
-      if (!file.matches(contents)) {
-        throw new DamagedFile(file, "fails its checksum");
-      }
-      opened.append(contents.toArray(ValueLayout.JAVA_BYTE));
-    }
-    opened.files.addAll(manifest.files());
-    opened.folder = context.files;
-    return opened;
+    return new Arrangement(
+        schema,
+        spec,
+        context,
+        kinds -> RowTable.open(kinds, context.files, context.workers, manifest));
   }
 
   /** Writes what is buffered. The manifest's files have yet to be synced. */
   public Manifest flush() {
-    if (unwritten.size() > 0) {
-      try (FileStore.Writer writer = requireNonNull(folder).create()) {
-        writer.append(MemorySegment.ofArray(unwritten.toBytes()));
-        files.add(writer.finish());
-      }
-      unwritten.clear();
-    }
-    return new Manifest(files(), new TaggedFields());
+    return table.flush();
   }
 
-  /** The finished files that it uses now. */
+  /** The finished files that it uses now. It deletes none itself. */
   public List<StoredFile> files() {
-    return List.copyOf(files);
+    return table.files();
+  }
+
+  /** Discards the files that are half written. It may not be used again. */
+  public void close() {
+    table.close();
   }
 
   public ArrivalOrder arrivals() {
@@ -145,15 +111,16 @@ public final class Arrangement {
   }
 
   public long rows() {
-    return rows;
+    return segments.rows();
   }
 
+  /** Nearly all of it is the write buffer, most of which {@link #flush} frees. */
   public long heapBytes() {
-    return segmentBytes + keys.heapBytes() + indexBytes + watches.unreservedBytes();
+    return table.bufferBytes() + watches.unreservedBytes();
   }
 
   public long diskBytes() {
-    return diskBytes + keys.diskBytes();
+    return table.fileBytes();
   }
 
   /**
@@ -162,22 +129,42 @@ public final class Arrangement {
    * @return the latest clock among them
    */
   public long append(byte[] encoded) {
-    long latest = Long.MIN_VALUE;
-    if (folder != null) {
-      unwritten.raw(encoded);
+    return append(List.of(encoded));
+  }
+
+  /** The same for several pieces, in order. Many rows are appended on all the workers. */
+  public long append(List<byte[]> pieces) {
+    if (!expiry.mayJoinOpenSegment(() -> latestClockOf(pieces))) {
+      segments.endSegment();
     }
-    decoder.open(encoded);
-    for (int count = decoder.nextBatch(); count > 0; count = decoder.nextBatch()) {
+    return table.append(pieces, decoder::decode, this::announce);
+  }
+
+  private long latestClockOf(List<byte[]> pieces) {
+    return pieces.stream()
+        .flatMapToLong(piece -> decoder.decode(piece).words(clockColumn()))
+        .reduce(Time.NEVER, Math::max);
+  }
+
+  /** Tells those who listen of the rows from this position on. */
+  private void announce(long first) {
+    if (!arrivals.isRunning() && watches.groups() == 0) {
+      return;
+    }
+    int most = (int) Math.min(KeyWatches.BATCH_ROWS, head() - first);
+    long[] positions = new long[most];
+    long[] clocks = new long[most];
+    long[] hashes = new long[most];
+    for (long next = first; next < head(); next += most) {
+      int count = (int) Math.min(most, head() - next);
       for (int i = 0; i < count; i++) {
-        appended[i] = head;
-        decoder.decode(i, row, fieldOf(0));
-        clocks[i] = appendRow();
-        latest = Math.max(latest, clocks[i]);
+        positions[i] = next + i;
+        clocks[i] = get(next + i, clockColumn());
+        hashes[i] = hashOfKey(get(next + i, keyColumn()));
       }
-      arrivals.appended(appended, clocks, decoder.hashes, count);
-      watches.hear(decoder.hashes, appended, count);
+      arrivals.appended(positions, clocks, hashes, count);
+      watches.hear(hashes, positions, count);
     }
-    return latest;
   }
 
   /** Whether these are whole rows with the right types. {@link #append} cannot undo a part. */
@@ -185,165 +172,112 @@ public final class Arrangement {
     return decoder.areWhole(encoded);
   }
 
-  /**
-   * Does a little to drop the segments whose clocks are all earlier than the floor, and says
-   * whether there was any. A lone open segment that the floor has entered is packed, so that it can
-   * be dropped in time.
-   */
+  /** Drops the oldest segment if its clocks are all earlier than the floor, and says if it did. */
   public boolean dropOldestBelow(long floor) {
-    if (dropped != null) {
-      forgetSlice(dropped);
-      return true;
-    }
-    if (tail == head) {
-      return false;
-    }
-    Segment oldest = segmentAt(tail);
-    if (!oldest.isPacked() && oldest.earliest() < floor) {
-      endSegment(oldest);
-    }
-    return oldest.latestKept() < floor && drop(oldest);
+    return expiry.dropOldestBelow(floor);
   }
 
-  /** Drops the oldest segment whatever it holds, and says whether there was one. */
-  boolean dropOldest() {
-    boolean any = dropOldestBelow(Long.MAX_VALUE);
-    while (dropped != null) {
-      forgetSlice(dropped);
-    }
-    return any;
+  /** The segment's rows with later clocks have been moved: see {@link FutureRows}. */
+  void keepOnlyThrough(long segmentStart, long clock) {
+    expiry.keepOnlyThrough(segmentStart, clock);
   }
 
-  /** Gives up its keys at once, and hands over its rows. It may not be used again. */
-  public DiscardedRows discard() {
-    int[] symbolFields =
-        IntStream.range(0, spec.width())
-            .filter(decoder::isInDictionary)
-            .map(Arrangement::fieldOf)
-            .toArray();
-    var rest = new DiscardedRows(values, symbolFields, dropped == null ? 0 : rowOf(nextToForget));
-    if (dropped != null) {
-      rest.add(dropped);
-    }
-    for (; tail < head; tail = segmentEnd(tail)) {
-      rest.add(segmentAt(tail));
-    }
-    keys.abandon();
-    return rest;
-  }
-
-  /** No reader sees its rows from now on. A key whose last row is below the tail has none. */
-  private boolean drop(Segment oldest) {
-    dropped = oldest;
-    nextToForget = tail;
-    rows -= oldest.size();
-    segments[slotOf(tail)] = null;
-    tail = segmentEnd(tail);
-    forgetSlice(oldest);
-    return true;
-  }
-
-  private void forgetSlice(Segment oldest) {
-    int from = rowOf(nextToForget);
-    int end = Math.min(oldest.size(), from + ROWS_PER_SLICE);
-    forgetRows(oldest, nextToForget - from, from, end);
-    nextToForget += end - from;
-    if (end == oldest.size()) {
-      oldest.release(values.disk());
-      segmentBytes -= oldest.heapBytes();
-      diskBytes -= oldest.diskBytes();
-      dropped = null;
-    }
-  }
-
-  public void spillLongStrings() {
-    keys.spillLongStrings();
-  }
-
-  /** Moves a little to the disk, and says whether it could: old rows, and then cold keys. */
-  public boolean spillOne() {
-    return spillSegment() || keys.spillColdPage();
-  }
-
-  private boolean spillSegment() {
-    for (nextToSpill = Math.max(nextToSpill, tail);
-        nextToSpill < head && segmentAt(nextToSpill).isPacked();
-        nextToSpill = segmentEnd(nextToSpill)) {
-      Segment segment = segmentAt(nextToSpill);
-      if (segment.canSpill()) {
-        long before = segment.heapBytes();
-        boolean spilled = segment.spill(values.disk());
-        segmentBytes += segment.heapBytes() - before;
-        diskBytes += segment.diskBytes();
-        return spilled;
-      }
-    }
-    return false;
+  /** Takes one short step of merging or purging files, and says whether there was one. */
+  public boolean compactSome() {
+    return table.compactSome();
   }
 
   /** Every position below this one has been dropped. */
   public long tail() {
-    return tail;
+    return segments.tail();
   }
 
   /** The position of the next row. */
   public long head() {
-    return head;
+    return segments.head();
   }
 
   /** The first position of the next segment. A segment that ended early leaves a gap before it. */
   long segmentEnd(long position) {
-    return ((position >>> segmentBits) + 1) << segmentBits;
+    return segments.endOf(position);
   }
 
+  /** It must not be kept while the owner changes the arrangement, since its file may then go. */
   Segment segmentAt(long position) {
-    return requireNonNull(segments[slotOf(position)]);
+    return segments.at(position);
   }
 
   /** The place of a position within its segment. */
   int rowOf(long position) {
-    return (int) position & ((1 << segmentBits) - 1);
+    return segments.rowOf(position);
   }
 
-  /** No other arrangement of its dictionary has had this number. */
+  /** The least clock of the rows from this one to the end of its segment. */
+  long earliestFrom(long position) {
+    Segment segment = segmentAt(position);
+    if (position == segment.start()) {
+      return segment.earliest();
+    }
+    Earliest known = lastEarliest;
+    if (known.start != position || known.end != segment.start() + segment.size()) {
+      long least = Long.MAX_VALUE;
+      for (int row = rowOf(position); row < segment.size(); row++) {
+        least = Math.min(least, segment.get(row, clockColumn()));
+      }
+      known = new Earliest(position, segment.start() + segment.size(), least);
+      lastEarliest = known;
+    }
+    return known.clock;
+  }
+
+  /** No other arrangement of its context has had this number. */
   long serial() {
     return serial;
   }
 
   int keyColumn() {
-    return keyColumn;
+    return table.keyColumn();
   }
 
   int clockColumn() {
-    return clockColumn;
+    return table.clockColumn();
+  }
+
+  /** Whether the column's words are those of {@link Symbols}. */
+  boolean hasSymbols(int column) {
+    return decoder.hasSymbols(column);
   }
 
   /** No row that was ever here had an earlier clock. */
   public long leastClock() {
-    return leastClock;
+    return table.leastClock();
   }
 
   public long greatestClock() {
-    return greatestClock;
+    return table.greatestClock();
   }
 
-  ValueDictionary values() {
-    return values;
-  }
-
-  /** A number as it is, a key as its id here, and another symbol as its id in the dictionary. */
+  /** A number as it is, a key as its id here, and another symbol as its word in {@link Symbols}. */
   long get(long position, int column) {
-    return segmentAt(position).get(rowOf(position), fieldOf(column));
+    return table.get(position, column);
   }
 
-  static int fieldOf(int column) {
-    return LINK + 1 + column;
+  /** The UTF-8 of a symbol outside the key. It must not be changed. */
+  byte[] text(long position, int column) {
+    long word = get(position, column);
+    return Symbols.isHash(word)
+        ? segmentAt(position).text(rowOf(position), column)
+        : Symbols.textOf(word);
   }
 
   /** The previous row of the same key. It has been dropped if it is below the tail. */
   long previous(long position) {
-    long distance = segmentAt(position).get(rowOf(position), LINK);
-    return distance == 0 ? NONE : position - distance;
+    return table.previous(position);
+  }
+
+  /** See {@link RowTable#touch}. */
+  long touch(long position) {
+    return table.touch(position);
   }
 
   /** Those that are told of each row that is appended. */
@@ -351,171 +285,70 @@ public final class Arrangement {
     return watches;
   }
 
-  /** The counts of its rows that further programs may share. */
+  /** The counts of its rows that further programs may share. It is its own lock. */
   List<WindowCounter> counters() {
     return counters;
   }
 
-  /** What each of the anti-joins on its rows has found lately. */
+  /** What each of the anti-joins on its rows has found lately. It is its own lock. */
   Map<List<BatchOperator>, RefutedRows> refutations() {
     return refutations;
   }
 
+  /** All the arrangements of a context hash a key alike. */
   long hashOf(byte[] key) {
-    return keys.hash(key, 0, key.length);
+    return hashOfKey(firstIdOf(key));
   }
 
-  long hashOfKey(int id) {
-    return keys.hashOf(id);
+  static long hashOfKey(long id) {
+    return HashCommon.murmurHash3(KeyIds.firstOf(id));
   }
 
-  int findKey(byte[] encoded) {
-    return keys.find(hashOf(encoded), encoded, 0, encoded.length);
+  /**
+   * A key's id and last row, both {@link #NONE} if it has none, and whether it is indexed by time.
+   */
+  record Key(long id, long lastRow, boolean isHot) {}
+
+  Key findKey(byte[] encoded) {
+    var probe = new KeyProbe(1);
+    long state = probe.find(table.keys(), firstIdOf(encoded), encoded);
+    return new Key(probe.foundId(), KeyIds.lastRow(state), table.isHot(state));
   }
 
-  /** Turns the ids of some keys of another arrangement into their ids here. */
-  void findKeys(Arrangement other, long[] ids, int count) {
-    if (other != this) {
-      keys.translate(other.keys, ids, count);
+  boolean isHot(long key) {
+    return table.isHot(new KeyProbe(1).stateOf(table.keys(), key));
+  }
+
+  /** Turns the ids of some keys of an arrangement, which may be this, into their last rows here. */
+  void findLastRows(Arrangement owner, long[] ids, int count, KeyProbe probe) {
+    probe.translate(owner.table.keys(), table.keys(), ids, count);
+    for (int i = 0; i < count; i++) {
+      ids[i] = KeyIds.lastRow(ids[i]);
     }
   }
 
-  long lastRowOf(int key) {
-    return key == SymbolTable.ABSENT ? NONE : keys.word(key) >>> COUNT_BITS;
-  }
-
-  @Nullable TimeIndex indexOf(int key) {
-    return key != SymbolTable.ABSENT && isHot(keys.word(key)) ? hotKeys.get(key) : null;
+  ClockIndex hotRows() {
+    return table.hotRows();
   }
 
   /** Writes some columns of a row in the form of {@link Values}. */
   void write(long position, int[] columns, Out out) {
     for (int column : columns) {
-      long word = get(position, column);
-      if (column == keyColumn) {
-        keys.write((int) word, out);
-      } else if (decoder.isInDictionary(column)) {
-        values.write((int) word, out);
-      } else {
-        Values.writeNumber(out, word);
-      }
+      write(position, column, out);
     }
   }
 
-  /** Appends the row that was decoded last, and returns its clock. */
-  private long appendRow() {
-    int key = (int) row[fieldOf(keyColumn)];
-    long clock = row[fieldOf(clockColumn)];
-    long before = keys.word(key);
-    long position = head;
-    row[LINK] = before == 0 ? 0 : position - (before >>> COUNT_BITS);
-    keys.setWord(key, position << COUNT_BITS | Math.min(hotKeyRows, (before & COUNT_MASK) + 1));
-    store(clock);
-    if (isHot(before)) {
-      TimeIndex index = hotKeys.get(key);
-      indexBytes -= index.bytes();
-      index.add(clock, position);
-      indexBytes += index.bytes();
-    } else if (isHot(keys.word(key))) {
-      buildIndex(key, position);
-    }
-    return clock;
-  }
-
-  private void store(long clock) {
-    if (rowOf(head) == 0) {
-      beginSegment();
-    }
-    Segment open = segmentAt(head);
-    segmentBytes -= open.heapBytes();
-    open.append(row, clock);
-    segmentBytes += open.heapBytes();
-    rows++;
-    leastClock = Math.min(leastClock, clock);
-    greatestClock = Math.max(greatestClock, clock);
-    if (rowOf(head + 1) == 0) {
-      endSegment(open);
+  void write(long position, int column, Out out) {
+    if (column == keyColumn()) {
+      new KeyProbe(1).writeText(table.keys(), get(position, column), out);
+    } else if (hasSymbols(column)) {
+      Values.writeSymbol(out, text(position, column));
     } else {
-      head++;
+      Values.writeNumber(out, get(position, column));
     }
   }
 
-  private void beginSegment() {
-    if ((head - tail) >>> segmentBits == segments.length) {
-      @Nullable Segment[] old = segments;
-      segments = new Segment[2 * old.length];
-      for (long position = tail; position < head; position = segmentEnd(position)) {
-        segments[slotOf(position)] = old[(int) (position >>> segmentBits) & (old.length - 1)];
-      }
-    }
-    segments[slotOf(head)] =
-        new Segment(row.length, Math.clamp(rows / 4, 8, 1 << Math.max(3, segmentBits)));
-    segmentBytes += segmentAt(head).heapBytes();
-  }
-
-  private void endSegment(Segment open) {
-    segmentBytes -= open.heapBytes();
-    open.pack();
-    segmentBytes += open.heapBytes();
-    head = segmentEnd(head);
-  }
-
-  private void buildIndex(int key, long last) {
-    var index = new TimeIndex();
-    for (long position = last; position >= tail; position = previous(position)) {
-      index.add(get(position, clockColumn), position);
-    }
-    // The count includes rows that have been dropped. An index pays only for those that are left.
-    if (2 * index.size() < hotKeyRows) {
-      coolDown(key, index.size());
-    } else {
-      hotKeys.put(key, index);
-      indexBytes += index.bytes();
-    }
-  }
-
-  private void coolDown(int key, long rowsLeft) {
-    keys.setWord(key, lastRowOf(key) << COUNT_BITS | Math.max(1, rowsLeft));
-  }
-
-  /** Releases the symbols of some rows of a segment, and the keys whose last rows they are. */
-  private void forgetRows(Segment oldest, long start, int from, int end) {
-    for (int i = from; i < end; i++) {
-      if (i % RowDecoder.BATCH_ROWS == 0) {
-        long sum = 0;
-        for (int ahead = i; ahead < Math.min(end, i + RowDecoder.BATCH_ROWS); ahead++) {
-          sum += keys.word((int) oldest.get(ahead, fieldOf(keyColumn)));
-        }
-        prefetched = sum;
-      }
-      for (int column = 0; column < spec.width(); column++) {
-        if (decoder.isInDictionary(column)) {
-          values.release((int) oldest.get(i, fieldOf(column)));
-        }
-      }
-      int key = (int) oldest.get(i, fieldOf(keyColumn));
-      boolean isLast = lastRowOf(key) == start + i;
-      if (indexOf(key) instanceof TimeIndex index) {
-        indexBytes -= index.bytes();
-        index.remove(oldest.get(i, fieldOf(clockColumn)), start + i);
-        if (isLast || 4 * index.size() < hotKeyRows) {
-          hotKeys.remove(key);
-          coolDown(key, index.size());
-        } else {
-          indexBytes += index.bytes();
-        }
-      }
-      if (isLast) {
-        keys.remove(key);
-      }
-    }
-  }
-
-  private boolean isHot(long keyWord) {
-    return (keyWord & COUNT_MASK) == hotKeyRows;
-  }
-
-  private int slotOf(long position) {
-    return (int) (position >>> segmentBits) & (segments.length - 1);
+  private long firstIdOf(byte[] key) {
+    return KeyIds.firstOf(table.seed(), key, 0, key.length);
   }
 }

@@ -1,17 +1,30 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.Workers;
 
 /** What the arrangements of one twin have in common. */
 public final class ArrangementContext {
   final FileStore files;
-  final ValueDictionary values;
+  final Workers workers;
+  final long seed;
   final ArrangementLimits limits;
+  private long serials;
 
-  /** A manifest opens only under the seed that it was written with. */
-  public ArrangementContext(FileStore files, long seed, ArrangementLimits limits) {
+  /** The seed hashes keys. A manifest opens only under the seed that it was written with. */
+  public ArrangementContext(FileStore files, Workers workers, long seed, ArrangementLimits limits) {
     this.files = files;
+    this.workers = workers;
+    this.seed = seed;
     this.limits = limits;
-    values = new ValueDictionary(seed, SpillPages.NONE);
+  }
+
+  /** For arrangements that use one core. */
+  public ArrangementContext(FileStore files, long seed, ArrangementLimits limits) {
+    this(files, Workers.ALONE, seed, limits);
+  }
+
+  long nextSerial() {
+    return serials++;
   }
 }

@@ -1,5 +1,7 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.storage.TableLimits;
+
 /**
  * The sizes that arrangements work with. They affect time and memory, and never a result. Tests
  * shrink them, so that a few rows take the paths that millions take.
@@ -23,6 +25,10 @@ public record ArrangementLimits(
     int watchedKeys) {
   public static final ArrangementLimits DEFAULT =
       new ArrangementLimits(15, 128, 256, 32, 4_096, 256 << 10, 1 << 21);
+
+  TableLimits table() {
+    return new TableLimits(segmentBits, hotKeyRows);
+  }
 
   /**
    * How many early keys, and followers of them, a backfill keeps track of: see {@link

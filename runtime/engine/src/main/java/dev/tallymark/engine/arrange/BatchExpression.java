@@ -1,7 +1,10 @@
 package dev.tallymark.engine.arrange;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Functor;
+import dev.tallymark.storage.row.Symbols;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -15,6 +18,37 @@ sealed interface BatchExpression {
    *     the engine.
    */
   long[] evaluate(RowBatch batch, Selection selection, int depth);
+
+  /** Whether its values are the words of {@link Symbols}. */
+  default boolean isSymbol() {
+    return false;
+  }
+
+  /** The UTF-8 of its symbol in one slot. */
+  default byte[] text(RowBatch batch, int slot) {
+    throw new IllegalStateException("not a symbol: " + this);
+  }
+
+  record SymbolConstant(String symbol, long word) implements BatchExpression {
+    SymbolConstant(String symbol) {
+      this(symbol, Symbols.wordOf(symbol));
+    }
+
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      return new Constant(word).evaluate(batch, selection, depth);
+    }
+
+    @Override
+    public boolean isSymbol() {
+      return true;
+    }
+
+    @Override
+    public byte[] text(RowBatch batch, int slot) {
+      return symbol.getBytes(UTF_8);
+    }
+  }
 
   record Constant(long value) implements BatchExpression {
     @Override
@@ -30,13 +64,22 @@ sealed interface BatchExpression {
     @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
       long[] values = batch.vector(depth);
-      Segment segment = arrangement.segmentAt(batch.first);
       int firstRow = arrangement.rowOf(batch.first);
-      int field = Arrangement.fieldOf(column);
       for (int i = 0; i < selection.size; i++) {
-        values[i] = segment.get(firstRow + selection.slots[i], field);
+        values[i] = firstRow + selection.slots[i];
       }
+      arrangement.segmentAt(batch.first).gather(column, values, selection.size);
       return values;
+    }
+
+    @Override
+    public boolean isSymbol() {
+      return arrangement.hasSymbols(column);
+    }
+
+    @Override
+    public byte[] text(RowBatch batch, int slot) {
+      return arrangement.text(batch.first + slot, column);
     }
   }
 
@@ -50,6 +93,16 @@ sealed interface BatchExpression {
       }
       return values;
     }
+
+    @Override
+    public boolean isSymbol() {
+      return arrangement.hasSymbols(column);
+    }
+
+    @Override
+    public byte[] text(RowBatch batch, int slot) {
+      return arrangement.text(batch.partners[slot], column);
+    }
   }
 
   /** The value that a symbol has in a static relation. */
@@ -59,7 +112,7 @@ sealed interface BatchExpression {
       long[] ids = symbol.evaluate(batch, selection, depth);
       batch.work += selection.size;
       for (int i = 0; i < selection.size; i++) {
-        ids[i] = values.of((int) ids[i]);
+        ids[i] = values.of(ids[i]);
       }
       return ids;
     }

@@ -2,7 +2,9 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Literal.Operator;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import dev.tallymark.storage.row.Symbols;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -18,6 +20,9 @@ sealed interface BatchOperator {
       long[] a = left.evaluate(batch, selection, 0);
       long[] b = right.evaluate(batch, selection, 1);
       batch.work += selection.size;
+      if (left.isSymbol()) {
+        tellHashesApart(batch, selection, a, b);
+      }
       // One bit for each outcome of the comparison that passes: less, equal and greater.
       int passing =
           switch (operator) {
@@ -37,10 +42,22 @@ sealed interface BatchOperator {
       }
       selection.size = kept;
     }
+
+    /** Makes equal hashes unequal where their texts differ. */
+    private void tellHashesApart(RowBatch batch, Selection selection, long[] a, long[] b) {
+      for (int i = 0; i < selection.size; i++) {
+        int slot = selection.slots[i];
+        if (Symbols.isHash(a[i])
+            && a[i] == b[i]
+            && !Arrays.equals(left.text(batch, slot), right.text(batch, slot))) {
+          a[i] = 0;
+        }
+      }
+    }
   }
 
-  /** Keeps the rows in which a symbol is one of a set. */
-  record Membership(BatchExpression symbol, IntSet members) implements BatchOperator {
+  /** Keeps the rows in which a symbol has one of some words. */
+  record Membership(BatchExpression symbol, LongSet members) implements BatchOperator {
     @Override
     public void apply(RowBatch batch, Selection selection) {
       long[] ids = symbol.evaluate(batch, selection, 0);
@@ -49,7 +66,7 @@ sealed interface BatchOperator {
       int kept = 0;
       for (int i = 0; i < selection.size; i++) {
         slots[kept] = slots[i];
-        kept += members.contains((int) ids[i]) ? 1 : 0;
+        kept += members.contains(ids[i]) ? 1 : 0;
       }
       selection.size = kept;
     }
@@ -66,7 +83,7 @@ sealed interface BatchOperator {
       int kept = 0;
       for (int i = 0; i < selection.size; i++) {
         slots[kept] = slots[i];
-        kept += test.test(own.hashOfKey((int) ids[i])) ? 1 : 0;
+        kept += test.test(Arrangement.hashOfKey(ids[i])) ? 1 : 0;
       }
       selection.size = kept;
     }
@@ -88,11 +105,7 @@ sealed interface BatchOperator {
       Selection matching = batch.matching;
       selection.mark(batch.settled, false);
       searching.copy(selection);
-      if (own.equals(searched)) {
-        findLastRows(batch, searching);
-      } else {
-        recallLastRows(batch, searching);
-      }
+      recallLastRows(batch, searching);
       dropExhausted(batch, searching);
       for (int step = 0; step < batch.limits.probeSteps() && searching.size > 0; step++) {
         matching.copy(searching);
@@ -132,9 +145,9 @@ sealed interface BatchOperator {
     private void findLastRows(RowBatch batch, Selection selection) {
       long[] keys =
           new BatchExpression.OwnColumn(own, own.keyColumn()).evaluate(batch, selection, 0);
-      searched.findKeys(own, keys, selection.size);
+      searched.findLastRows(own, keys, selection.size, batch.probe);
       for (int i = 0; i < selection.size; i++) {
-        batch.partners[selection.slots[i]] = searched.lastRowOf((int) keys[i]);
+        batch.partners[selection.slots[i]] = keys[i];
       }
     }
 
@@ -147,6 +160,9 @@ sealed interface BatchOperator {
         kept += batch.partners[slots[i]] >= searched.tail() ? 1 : 0;
       }
       selection.size = kept;
+      for (int i = 0; i < kept; i++) {
+        batch.prefetched += searched.touch(batch.partners[slots[i]]);
+      }
     }
   }
 }

@@ -38,6 +38,9 @@ final class CountedInput extends ArrangedInput {
   /** The rows before this position must be folded in before a total is handed over. */
   private long queued;
 
+  /** As of its own last look. Another thread may fold them in at any time. */
+  private boolean hasRowsToFold;
+
   private @Nullable Cut aim;
 
   CountedInput(
@@ -108,16 +111,17 @@ final class CountedInput extends ArrangedInput {
   @Override
   void queueNewRows() {
     queued = table().arrangement().head();
+    hasRowsToFold = counter.hasRowsBefore(queued);
   }
 
   @Override
   OptionalLong nextDue() {
-    return counter.hasRowsBefore(queued) ? OptionalLong.of(totals.from()) : totals.firstEnd();
+    return hasRowsToFold ? OptionalLong.of(totals.from()) : totals.firstEnd();
   }
 
   @Override
   boolean hasRowsDue() {
-    boolean due = counter.hasRowsBefore(queued) || (aim != null && totals.hasTotalUnder(aim));
+    boolean due = hasRowsToFold || (aim != null && totals.hasTotalUnder(aim));
     if (!due && aim != null) {
       totals.forgetBefore(windowAfter(aim.through(stream)));
     }
@@ -129,8 +133,10 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   int siftNext(RowBatch batch, Receiver survivors) {
-    if (counter.hasRowsBefore(queued)) {
-      return counter.foldSome(queued, batch);
+    if (hasRowsToFold) {
+      int folded = counter.foldSome(queued, batch);
+      hasRowsToFold = counter.hasRowsBefore(queued);
+      return folded;
     }
     if (totals.hasNextMoved()) {
       open();

@@ -1,12 +1,15 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.seal.Depots;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link WindowCounter} keeps of one window. */
@@ -36,6 +39,7 @@ final class CountedWindow {
   private static final int PARTITION_BYTES = 500;
   private static final int CROWDED_KEY_BYTES = 350;
   private static final int ENTRY_BYTES = 24;
+  private static final int LONG_SYMBOL_BYTES = 120;
 
   final long end;
 
@@ -43,16 +47,21 @@ final class CountedWindow {
   final long firstPosition;
 
   /** By the id of their depot. There is only one if the counts wait for every depot. */
-  final Int2ObjectOpenHashMap<Partition> partitions = new Int2ObjectOpenHashMap<>(1);
+  final Long2ObjectOpenHashMap<Partition> partitions = new Long2ObjectOpenHashMap<>(1);
 
   /** The same, in the order in which they were made. */
   final List<Partition> ordered = new ArrayList<>(1);
 
   /** The groups of each key that has too many rows here for its links to be walked. */
-  final Int2ObjectOpenHashMap<LongOpenHashSet> crowdedKeys = new Int2ObjectOpenHashMap<>(0);
+  final Long2ObjectOpenHashMap<LongOpenHashSet> crowdedKeys = new Long2ObjectOpenHashMap<>(0);
 
   /** Short names for the values of wide groups, and for their first columns together. */
   final Long2IntOpenHashMap ids = new Long2IntOpenHashMap(0);
+
+  /** Exact words for the symbols whose own words are hashes. */
+  private final Map<ByteBuffer, Long> longSymbols = new HashMap<>();
+
+  private long longSymbolBytes;
 
   /** How many groups the crowded keys have together. */
   long crowdedGroups;
@@ -77,8 +86,19 @@ final class CountedWindow {
         WINDOW_BYTES
             + (long) PARTITION_BYTES * partitions.size()
             + (long) CROWDED_KEY_BYTES * crowdedKeys.size()
+            + longSymbolBytes
             + ENTRY_BYTES * (crowdedGroups + ids.size());
     return bytes - before;
+  }
+
+  /** A negative word that no other symbol has in this window. */
+  long wordOf(byte[] text) {
+    return longSymbols.computeIfAbsent(
+        ByteBuffer.wrap(text),
+        _ -> {
+          longSymbolBytes += LONG_SYMBOL_BYTES + text.length;
+          return -1L - longSymbols.size();
+        });
   }
 
   long idOf(long word) {

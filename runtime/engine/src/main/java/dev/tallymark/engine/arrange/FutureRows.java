@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.row.Segment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ public final class FutureRows {
   private record Arrival(long end, long horizon) {}
 
   /** The segment's rows after {@code horizon} have been copied. */
-  private record Move(Segment segment, long horizon, long latestLeft) {}
+  private record Move(long segmentStart, long horizon, long latestLeft) {}
 
   private final Arrangement rows;
   private final int[] columns;
@@ -77,7 +78,7 @@ public final class FutureRows {
   /** Every reader has settled a cut in which all depots have closed through this time. */
   public void release(long settled) {
     while (moves.peek() instanceof Move move && move.horizon < settled) {
-      moves.remove().segment.keepOnlyThrough(move.latestLeft);
+      rows.keepOnlyThrough(moves.remove().segmentStart, move.latestLeft);
     }
   }
 
@@ -101,7 +102,7 @@ public final class FutureRows {
     if (copies.size() > 0) {
       append.accept(copies.toBytes());
     }
-    moves.add(new Move(segment, horizon, latestLeft));
+    moves.add(new Move(next, horizon, latestLeft));
     next = rows.segmentEnd(next);
     return true;
   }

@@ -10,7 +10,7 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class KeyCache {
   /** Hears of each row once, and not when it is loaded again. */
   private final Consumer<byte[]> onNewRow;
 
-  private final IntOpenHashSet keys = new IntOpenHashSet();
+  private final LongOpenHashSet keys = new LongOpenHashSet();
   private @Nullable Engine engine;
   private long rowsTaken;
 
@@ -71,7 +71,7 @@ final class KeyCache {
   }
 
   /** If so, every further row of the key must be added. */
-  boolean has(int key) {
+  boolean has(long key) {
     return keys.contains(key);
   }
 
@@ -80,7 +80,7 @@ final class KeyCache {
   }
 
   /** Only when it is not busy. Earlier rows of the key count from the clock {@code from} on. */
-  void add(int key, long row, long from) {
+  void add(long key, long row, long from) {
     if (rowsTaken >= mostRows && debt <= 0) {
       clear();
     }
@@ -90,7 +90,7 @@ final class KeyCache {
     newRow = row;
     floor = from;
     earlierRow = keys.add(key) ? table.arrangement().previous(row) : Arrangement.NONE;
-    loadingHotKey = table.arrangement().indexOf(key) != null;
+    loadingHotKey = table.arrangement().isHot(key);
     debt = Math.max(0, debt - 1);
   }
 
@@ -126,7 +126,7 @@ final class KeyCache {
   }
 
   long bytes() {
-    return engine == null ? 0 : engine.stateBytes() + 2L * Integer.BYTES * keys.size();
+    return engine == null ? 0 : engine.stateBytes() + 2L * Long.BYTES * keys.size();
   }
 
   long undefinedResults() {

@@ -33,7 +33,7 @@ final class KeyWatch {
 
   void add(long hash) {
     keys.add(hash);
-    group.keys.add(hash);
+    group.add(hash);
   }
 
   /** Some rows have been appended at these positions, with these hashes of their keys. */
@@ -56,7 +56,7 @@ final class KeyWatch {
    * positive of its own need not be one of its group's.
    */
   boolean has(long hash) {
-    return keys.contains(hash) && group.keys.contains(hash);
+    return keys.contains(hash) && group.has(hash);
   }
 
   boolean isEmpty() {

@@ -12,6 +12,9 @@ import java.util.List;
  * ends with the last of them. A watch that is made anew joins a younger group.
  */
 final class KeyWatches {
+  /** It hears of at most so many rows at a time. */
+  static final int BATCH_ROWS = 64;
+
   /** The members of a group differ in capacity by less than two to this power. */
   private static final int SIZE_CLASS_BITS = 5;
 
@@ -43,22 +46,31 @@ final class KeyWatches {
       room = capacity;
     }
 
+    /** Its members may work on several threads. */
+    synchronized void add(long hash) {
+      keys.add(hash);
+    }
+
+    synchronized boolean has(long hash) {
+      return keys.contains(hash);
+    }
+
     /** What its filter takes for so many keys, unless that is its one member's own. */
-    long bytesFor(long some) {
+    synchronized long bytesFor(long some) {
       return sizeClass == NO_CLASS ? 0 : keys.bytes() * some / capacity;
     }
   }
 
   private final List<Group> groups = new ArrayList<>();
-  private final long[] passedHashes = new long[RowDecoder.BATCH_ROWS];
-  private final long[] passedPositions = new long[RowDecoder.BATCH_ROWS];
+  private final long[] passedHashes = new long[BATCH_ROWS];
+  private final long[] passedPositions = new long[BATCH_ROWS];
 
   /** A new watch for about so many keys, which can note so many rows. It must be closed. */
   KeyWatch open(int mostKeys, int mostRows) {
     return open(mostKeys, mostRows, Pages.HEAP);
   }
 
-  KeyWatch open(int mostKeys, int mostRows, Pages pages) {
+  synchronized KeyWatch open(int mostKeys, int mostRows, Pages pages) {
     var keys = new KeyFilter(mostKeys, pages);
     if (mostKeys >= LONE_KEYS) {
       groups.add(new Group(NO_CLASS, mostKeys, keys));
@@ -71,7 +83,7 @@ final class KeyWatches {
     return watch;
   }
 
-  void close(KeyWatch watch) {
+  synchronized void close(KeyWatch watch) {
     watch.group().members.remove(watch);
     watch.group().reserved -= watch.capacity();
     watch.close();

@@ -6,6 +6,7 @@ import dev.tallymark.engine.Due;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.row.Segment;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.OptionalLong;
@@ -182,11 +183,12 @@ final class RecomputedInput extends ArrangedInput {
 
     long row = position++;
     long clock = rows.get(row, rows.clockColumn());
-    int key = (int) rows.get(row, rows.keyColumn());
+    long key = rows.get(row, rows.keyColumn());
+    int bit = Math.floorMod(Arrangement.hashOfKey(key), KEY_BITS);
     if (clock > oldThrough && awaitsOldRows) {
-      keysWithNewRows.set(key % KEY_BITS);
+      keysWithNewRows.set(bit);
     }
-    boolean wanted = clock > oldThrough || keysWithNewRows.get(key % KEY_BITS);
+    boolean wanted = clock > oldThrough || keysWithNewRows.get(bit);
     if (clock >= floor && wanted && (cache.has(key) || hasEnoughRows(row, floor, batch))) {
       cache.add(key, row, floor);
     }

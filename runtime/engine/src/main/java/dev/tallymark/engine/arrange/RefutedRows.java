@@ -4,6 +4,7 @@ import dev.tallymark.engine.arrange.RowBatch.Selection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The rows that one anti-join has discarded lately, for all the programs that have that same
@@ -20,7 +21,7 @@ final class RefutedRows {
   private final Long2ObjectLinkedOpenHashMap<BitSet> refuted =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
-  private int users;
+  private final AtomicLong users = new AtomicLong();
 
   private RefutedRows(Arrangement rows, List<BatchOperator> pipeline) {
     this.rows = rows;
@@ -38,30 +39,34 @@ final class RefutedRows {
 
   /** It must be closed. */
   static RefutedRows open(Arrangement rows, List<BatchOperator> pipeline) {
-    RefutedRows shared =
-        rows.refutations()
-            .computeIfAbsent(List.copyOf(pipeline), own -> new RefutedRows(rows, own));
-    shared.users++;
-    return shared;
+    synchronized (rows.refutations()) {
+      RefutedRows shared =
+          rows.refutations()
+              .computeIfAbsent(List.copyOf(pipeline), own -> new RefutedRows(rows, own));
+      shared.users.incrementAndGet();
+      return shared;
+    }
   }
 
   void close() {
-    if (--users == 0) {
-      rows.refutations().remove(pipeline);
+    synchronized (rows.refutations()) {
+      if (users.decrementAndGet() == 0) {
+        rows.refutations().remove(pipeline);
+      }
     }
   }
 
   boolean isShared() {
-    return users > 1;
+    return users.get() > 1;
   }
 
   /** Each user's share. */
-  long bytes() {
-    return refuted.size() * (rows.segmentEnd(0) / Byte.SIZE) / users;
+  synchronized long bytes() {
+    return refuted.size() * (rows.segmentEnd(0) / Byte.SIZE) / users.get();
   }
 
   /** Takes out of the batch's rows those that are known to be refuted. */
-  void discardKnown(RowBatch batch) {
+  synchronized void discardKnown(RowBatch batch) {
     BitSet known = bitsOf(batch);
     Selection left = batch.rows;
     int first = rows.rowOf(batch.first);
@@ -74,7 +79,7 @@ final class RefutedRows {
   }
 
   /** Notes those of the batch's rows that have not passed. */
-  void note(RowBatch batch) {
+  synchronized void note(RowBatch batch) {
     BitSet known = bitsOf(batch);
     int first = rows.rowOf(batch.first);
     for (int i = 0; i < batch.rows.size; i++) {

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.storage.key.KeyProbe;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,6 +54,7 @@ public final class RowBatch {
   final Selection searching;
   final Selection matching;
   final LookupCache lookups = new LookupCache();
+  final KeyProbe probe;
   final long[] partners;
   final boolean[] passed;
   final boolean[] settled;
@@ -64,6 +66,9 @@ public final class RowBatch {
   /** How many values the operators have read or computed. */
   long work;
 
+  /** It keeps the compiler from dropping the loads that run ahead. */
+  long prefetched;
+
   public RowBatch(ArrangementLimits limits) {
     this.limits = limits;
     int capacity = limits.batchRows();
@@ -71,6 +76,7 @@ public final class RowBatch {
     passing = new Selection(capacity);
     searching = new Selection(capacity);
     matching = new Selection(capacity);
+    probe = new KeyProbe(capacity);
     partners = new long[capacity];
     passed = new boolean[capacity];
     settled = new boolean[capacity];

@@ -8,6 +8,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +28,9 @@ public final class StandaloneStage {
       return;
     }
     ArrangementLimits limits = ArrangementLimits.DEFAULT;
-    var values = new ValueDictionary(0, SpillPages.NONE);
+    var context = new ArrangementContext(new MemoryFiles(), 0, limits);
     for (ArrangedRead read : reads) {
-      arrangements.put(
-          read.relation(), new Arrangement(setup.schema(), read.spec(), values, limits));
+      arrangements.put(read.relation(), new Arrangement(setup.schema(), read.spec(), context));
     }
     var wiring =
         new ArrangedEngine.Wiring(

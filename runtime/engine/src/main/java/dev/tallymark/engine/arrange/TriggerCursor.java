@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.row.Segment;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
@@ -108,10 +109,9 @@ final class TriggerCursor {
       int firstRow = arrangement.rowOf(queued);
       long end = queued - firstRow + segment.size();
       if (queued < end && segment.latest() >= from) {
-        int clockField = Arrangement.fieldOf(arrangement.clockColumn());
-        queue(queued, end, leastTime(segment.earliestFrom(firstRow, clockField)), from);
+        queue(queued, end, leastTime(arrangement.earliestFrom(queued)), from);
       }
-      queued = segment.isPacked() ? arrangement.segmentEnd(queued) : end;
+      queued = Math.min(arrangement.segmentEnd(queued), arrangement.head());
     }
     purge();
   }
@@ -263,10 +263,7 @@ final class TriggerCursor {
     Segment segment = arrangement.segmentAt(range.start);
     OptionalLong earliest =
         LongStream.range(start, range.end)
-            .map(
-                at ->
-                    segment.get(
-                        arrangement.rowOf(at), Arrangement.fieldOf(arrangement.clockColumn())))
+            .map(at -> segment.get(arrangement.rowOf(at), arrangement.clockColumn()))
             .filter(time -> time >= range.from)
             .min();
     if (earliest.isPresent()) {

@@ -7,7 +7,6 @@ import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
 import dev.tallymark.analyzer.arrange.VariableWait;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
 import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
@@ -23,8 +22,8 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import dev.tallymark.storage.row.Symbols;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -57,7 +56,6 @@ final class TriggerFilter {
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable own;
   private final List<List<BatchOperator>> pipelines = new ArrayList<>();
-  private final IntArrayList constants = new IntArrayList();
 
   /** A column that every trigger compares with one constant, or -1, and that constant. */
   private int guardColumn = -1;
@@ -101,7 +99,7 @@ final class TriggerFilter {
   }
 
   void readStatics(Engine engine) {
-    unreadStatics.forEach(values -> values.read(engine, this::retain));
+    unreadStatics.forEach(values -> values.read(engine));
     unreadStatics.clear();
   }
 
@@ -110,10 +108,13 @@ final class TriggerFilter {
     Arrangement rows = own.arrangement();
     int[] slots = batch.rows.slots;
     if (guardColumn >= 0) {
-      int field = Arrangement.fieldOf(guardColumn);
+      int first = rows.rowOf(batch.first);
       batch.rows.size =
           rows.segmentAt(batch.first)
-              .findEqual(rows.rowOf(batch.first), count, field, guardValue, slots);
+              .findEqual(guardColumn, guardValue, first, first + count, slots);
+      for (int i = 0; i < batch.rows.size; i++) {
+        slots[i] -= first;
+      }
       return;
     }
     for (int slot = 0; slot < count; slot++) {
@@ -125,8 +126,8 @@ final class TriggerFilter {
   /** Lets only the rows pass that have one of these symbols in a column of the table. */
   void restrict(int column, Collection<String> symbols) {
     stopSharing();
-    var members = new IntOpenHashSet();
-    symbols.forEach(symbol -> members.add(retain(symbol)));
+    var members = new LongOpenHashSet();
+    symbols.forEach(symbol -> members.add(Symbols.wordOf(symbol)));
     var test =
         new Membership(new OwnColumn(own.arrangement(), own.arrangedColumn(column)), members);
     pipelines.forEach(pipeline -> pipeline.addFirst(test));
@@ -176,8 +177,6 @@ final class TriggerFilter {
 
   void close() {
     stopSharing();
-    constants.forEach(own.arrangement().values()::release);
-    constants.clear();
   }
 
   /** A row's likeliest witness is in its own arrangement, where its key need not be looked up. */
@@ -194,11 +193,15 @@ final class TriggerFilter {
   private void findGuard() {
     for (BatchOperator first :
         pipelines.isEmpty() ? List.<BatchOperator>of() : pipelines.getFirst()) {
-      if (first instanceof Filter(Operator operator, OwnColumn(_, int column), Constant(long value))
+      if (first instanceof Filter(Operator operator, OwnColumn(_, int column), var other)
+          && (other instanceof Constant || other instanceof BatchExpression.SymbolConstant)
           && operator == Operator.EQUAL
           && pipelines.stream().allMatch(pipeline -> pipeline.contains(first))) {
         guardColumn = column;
-        guardValue = value;
+        guardValue =
+            other instanceof Constant(long value)
+                ? value
+                : ((BatchExpression.SymbolConstant) other).word();
         return;
       }
     }
@@ -363,7 +366,7 @@ final class TriggerFilter {
     private Optional<BatchExpression> expression(Term term) {
       return switch (term) {
         case Variable variable -> known.getOrDefault(variable, Optional.empty());
-        case Term.Symbol symbol -> Optional.of(new Constant(retain(symbol.value())));
+        case Term.Symbol symbol -> Optional.of(new BatchExpression.SymbolConstant(symbol.value()));
         case Term.Numeric number ->
             Optional.<BatchExpression>of(new Constant(number.bits()))
                 .filter(_ -> number.type() != Type.FLOAT);
@@ -379,15 +382,6 @@ final class TriggerFilter {
         case Term.Call _ -> Optional.empty();
       };
     }
-  }
-
-  private int retain(String symbol) {
-    return retain(Values.encode(List.of(symbol)));
-  }
-
-  private int retain(byte[] encoded) {
-    constants.add(own.arrangement().values().retain(encoded, 0, encoded.length));
-    return constants.topInt();
   }
 
   private static int nodesOf(BatchExpression expression) {

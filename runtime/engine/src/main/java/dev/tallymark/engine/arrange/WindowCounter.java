@@ -1,5 +1,7 @@
 package dev.tallymark.engine.arrange;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.WindowedCount.Members;
 import dev.tallymark.analyzer.arrange.WindowedCount.Test;
@@ -8,15 +10,17 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.tallymark.storage.key.ClockIndex;
+import dev.tallymark.storage.row.Segment;
+import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -29,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * window are still in the arrangement.
  *
  * <p>Programs that ask for the same count, say with different thresholds, share one counter.
- * Whichever runs first folds the new rows in, and each takes its own {@link WindowTotals}.
+ * Whichever runs first folds the new rows in, and each takes its own {@link WindowTotals}. They may
+ * run at once, so each holds the counter's lock while it uses the counter or its totals.
  */
 final class WindowCounter {
   /** All that decides which rows of an arrangement are counted, and how they are grouped. */
@@ -56,17 +61,16 @@ final class WindowCounter {
 
   private final long width;
   private final int mostLinks;
-  private final int[] groupFields;
-  private final int[] testFields;
+  private final int[] groupColumns;
+  private final int[] testColumns;
   private final long[] testValues;
+
+  /** Empty where the value is exact, and no hash. */
+  private final byte[][] testTexts;
+
   private final boolean[] testsEqual;
-  private final int clockField;
+  private final int clockColumn;
   private final @Nullable RowFilter filter;
-
-  /** Whether a group is one value or two symbols, and so fits a word as it is. */
-  private final boolean groupsFit;
-
-  private final IntArrayList constants = new IntArrayList();
 
   /** By their starts. */
   private final TreeMap<Long, CountedWindow> windows = new TreeMap<>();
@@ -103,17 +107,9 @@ final class WindowCounter {
     depotColumn = question.depotColumn;
     width = members.width();
     mostLinks = limits.probeSteps();
-    clockField = Arrangement.fieldOf(rows.clockColumn());
-    groupFields =
-        members.groups().stream()
-            .mapToInt(column -> Arrangement.fieldOf(table.arrangedColumn(column)))
-            .toArray();
-    List<Type> types = rows.spec().types(setup.schema());
-    groupsFit =
-        groupFields.length <= 1
-            || (groupFields.length == 2
-                && members.groups().stream()
-                    .allMatch(column -> types.get(table.arrangedColumn(column)) == Type.SYMBOL));
+    clockColumn = rows.clockColumn();
+    groupColumns =
+        members.groups().stream().mapToInt(column -> table.arrangedColumn(column)).toArray();
     filter =
         count
             .filter()
@@ -124,11 +120,9 @@ final class WindowCounter {
                         table))
             .orElse(null);
     List<Test> tests = members.tests();
-    testFields =
-        tests.stream()
-            .mapToInt(test -> Arrangement.fieldOf(table.arrangedColumn(test.column())))
-            .toArray();
+    testColumns = tests.stream().mapToInt(test -> table.arrangedColumn(test.column())).toArray();
     testValues = tests.stream().mapToLong(test -> wordOf(test.constant())).toArray();
+    testTexts = tests.stream().map(test -> textOf(test.constant())).toArray(byte[][]::new);
     testsEqual = new boolean[tests.size()];
     for (int i = 0; i < testsEqual.length; i++) {
       testsEqual[i] = tests.get(i).equal();
@@ -151,14 +145,22 @@ final class WindowCounter {
     boolean shared = shares && count.filter().isEmpty();
     List<WindowCounter> offered = shared ? table.arrangement().counters() : new ArrayList<>();
     var question = Question.of(table, count);
-    WindowCounter counter =
-        offered.stream().filter(one -> one.canServe(question, from)).findFirst().orElse(null);
-    if (counter == null) {
-      counter = new WindowCounter(setup, table, count, limits, from);
-      offered.add(counter);
+    synchronized (offered) {
+      for (WindowCounter counter : offered) {
+        synchronized (counter) {
+          if (counter.canServe(question, from)) {
+            return counter.addReader(from);
+          }
+        }
+      }
+      offered.add(new WindowCounter(setup, table, count, limits, from));
+      return offered.getLast().addReader(from);
     }
-    counter.readers.add(new WindowTotals(counter, counter.rows.spec().stream(), from));
-    return counter.readers.getLast();
+  }
+
+  private synchronized WindowTotals addReader(long wantedFrom) {
+    readers.add(new WindowTotals(this, rows.spec().stream(), wantedFrom));
+    return readers.getLast();
   }
 
   private boolean canServe(Question asked, long wantedFrom) {
@@ -168,16 +170,16 @@ final class WindowCounter {
         && windows.values().stream().noneMatch(this::hasMoved);
   }
 
-  boolean hasRowsBefore(long end) {
+  synchronized boolean hasRowsBefore(long end) {
     return position < end;
   }
 
-  long groups() {
+  synchronized long groups() {
     return groups;
   }
 
   /** Each reader's share. */
-  long bytes() {
+  synchronized long bytes() {
     long all = groups * BYTES_PER_GROUP + windowBytes + (filter == null ? 0 : filter.bytes());
     return all / Math.max(1, readers.size());
   }
@@ -187,7 +189,7 @@ final class WindowCounter {
   }
 
   /** Folds in the next few rows before {@code end}, and returns how many it looked at. */
-  int foldSome(long end, RowBatch batch) {
+  synchronized int foldSome(long end, RowBatch batch) {
     position = Math.max(position, rows.tail());
     if (position >= end) {
       return 0;
@@ -206,12 +208,12 @@ final class WindowCounter {
     for (int row = first; row < last && !skips; row++) {
       long at = position + row - first;
       if (passesTests(segment, row) && (filter == null || filter.hasPassed(at))) {
-        CountedWindow window = windowOf(segment.get(row, clockField), at);
+        CountedWindow window = windowOf(segment.get(row, clockColumn), at);
         batch.work += 1 + fold(at, window);
         windowBytes += window.reweigh();
       }
     }
-    boolean ended = last == segment.size() && segment.isPacked();
+    boolean ended = last == segment.size() && rows.segmentEnd(position) <= rows.head();
     position = ended ? rows.segmentEnd(position) : position + last - first;
     return skips ? 0 : last - first;
   }
@@ -266,12 +268,14 @@ final class WindowCounter {
   }
 
   void close(WindowTotals reader) {
-    readers.remove(reader);
-    forgetSpentWindows();
-    if (readers.isEmpty()) {
-      rows.counters().remove(this);
-      constants.forEach(rows.values()::release);
-      constants.clear();
+    synchronized (rows.counters()) {
+      synchronized (this) {
+        readers.remove(reader);
+        forgetSpentWindows();
+        if (readers.isEmpty()) {
+          rows.counters().remove(this);
+        }
+      }
     }
   }
 
@@ -308,8 +312,11 @@ final class WindowCounter {
   /** Some rows of a row's key, with all the earlier ones in its window among them. */
   private LongList rowsNear(long at, CountedWindow window) {
     var near = new LongArrayList();
-    if (rows.indexOf(keyAt(at)) instanceof TimeIndex index) {
-      index.forEachBetween(recentStart, window.end, near::add);
+    if (rows.isHot(keyAt(at))) {
+      var first = new ClockIndex.Entry(keyAt(at), recentStart, Arrangement.NONE);
+      rows.hotRows()
+          .after(first, window.end, Integer.MAX_VALUE)
+          .forEach(entry -> near.add(entry.position()));
       return near;
     }
     for (long row = rows.previous(at); row >= window.firstPosition; row = rows.previous(row)) {
@@ -343,7 +350,7 @@ final class WindowCounter {
   }
 
   private Partition partitionOf(CountedWindow window, long at) {
-    int depot = depotColumn < 0 ? 0 : (int) rows.get(at, depotColumn);
+    long depot = depotColumn < 0 ? 0 : exactWord(at, depotColumn, window);
     Partition partition = window.partitions.get(depot);
     if (partition == null) {
       partition = new Partition(window, depotColumn < 0 ? Depots.ALL : depotAt(at));
@@ -363,7 +370,7 @@ final class WindowCounter {
   /** Whether a row has been folded into the window that was looked up last. */
   private boolean isMember(long at) {
     Segment segment = rows.segmentAt(at);
-    long clock = segment.get(rows.rowOf(at), clockField);
+    long clock = segment.get(rows.rowOf(at), clockColumn);
     return clock >= recentStart
         && clock - recentStart < width
         && passesTests(segment, rows.rowOf(at))
@@ -380,38 +387,48 @@ final class WindowCounter {
   }
 
   private boolean passesTests(Segment segment, int row) {
-    for (int i = 0; i < testFields.length; i++) {
-      if ((segment.get(row, testFields[i]) == testValues[i]) != testsEqual[i]) {
+    for (int i = 0; i < testColumns.length; i++) {
+      boolean isEqual =
+          segment.get(row, testColumns[i]) == testValues[i]
+              && (testTexts[i].length == 0
+                  || Arrays.equals(segment.text(row, testColumns[i]), testTexts[i]));
+      if (isEqual != testsEqual[i]) {
         return false;
       }
     }
-    return segment.get(row, clockField) >= from;
+    return segment.get(row, clockColumn) >= from;
   }
 
-  /** A word that names the row's group within its window. The ids of symbols have 32 bits. */
+  /** A word that names the row's group within its window. */
   private long groupOf(long at, CountedWindow window) {
-    Segment segment = rows.segmentAt(at);
     long group = 0;
-    for (int field : groupFields) {
-      long value = segment.get(rows.rowOf(at), field);
-      group =
-          groupsFit
-              ? group << Integer.SIZE | value
-              : window.idOf(group) << Integer.SIZE | window.idOf(value);
+    for (int i = 0; i < groupColumns.length; i++) {
+      long value = exactWord(at, groupColumns[i], window);
+      group = i == 0 ? value : window.idOf(group) << Integer.SIZE | window.idOf(value);
     }
     return group;
   }
 
-  private int keyAt(long at) {
-    return (int) rows.get(at, rows.keyColumn());
+  private long exactWord(long at, int column, CountedWindow window) {
+    long word = rows.get(at, column);
+    return Symbols.isHash(word) && rows.hasSymbols(column)
+        ? window.wordOf(rows.text(at, column))
+        : word;
   }
 
-  private long wordOf(Term constant) {
-    if (!(constant instanceof Term.Symbol(String symbol))) {
-      return ((Term.Numeric) constant).bits();
-    }
-    byte[] encoded = Values.encode(List.of(symbol));
-    constants.add(rows.values().retain(encoded, 0, encoded.length));
-    return constants.topInt();
+  private long keyAt(long at) {
+    return rows.get(at, rows.keyColumn());
+  }
+
+  private static long wordOf(Term constant) {
+    return constant instanceof Term.Symbol(String symbol)
+        ? Symbols.wordOf(symbol)
+        : ((Term.Numeric) constant).bits();
+  }
+
+  private static byte[] textOf(Term constant) {
+    return constant instanceof Term.Symbol(String symbol) && Symbols.isHash(Symbols.wordOf(symbol))
+        ? symbol.getBytes(UTF_8)
+        : new byte[0];
   }
 }

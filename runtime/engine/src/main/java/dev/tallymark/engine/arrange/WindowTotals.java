@@ -56,47 +56,55 @@ final class WindowTotals {
 
   /** The last time of the earliest window that has a total to give. */
   OptionalLong firstEnd() {
-    for (CountedWindow window : counter.windowsEndingFrom(from)) {
-      int first = given.get(window.end) instanceof BitSet done ? done.nextClearBit(0) : 0;
-      if (first < window.ordered.size()) {
-        return OptionalLong.of(window.end);
+    synchronized (counter) {
+      for (CountedWindow window : counter.windowsEndingFrom(from)) {
+        int first = given.get(window.end) instanceof BitSet done ? done.nextClearBit(0) : 0;
+        if (first < window.ordered.size()) {
+          return OptionalLong.of(window.end);
+        }
       }
+      return OptionalLong.empty();
     }
-    return OptionalLong.empty();
   }
 
   /** The depots that have yet to close a window which has a total to give. */
   List<Engine.Holdup> holdups(Cut cut) {
-    var first = new LinkedHashMap<String, Engine.Holdup>();
-    for (CountedWindow window : counter.windowsEndingFrom(from)) {
-      for (Partition partition : pendingIn(window).toList()) {
-        List<String> depots =
-            cut.resolve(partition.owners) instanceof Depots.Named named
-                ? named.names()
-                : cut.roster().names();
-        depots.stream()
-            .filter(depot -> cut.through(stream, depot) < window.end)
-            .forEach(
-                depot -> first.putIfAbsent(depot, new Engine.Holdup(depot, stream, window.end)));
+    synchronized (counter) {
+      var first = new LinkedHashMap<String, Engine.Holdup>();
+      for (CountedWindow window : counter.windowsEndingFrom(from)) {
+        for (Partition partition : pendingIn(window).toList()) {
+          List<String> depots =
+              cut.resolve(partition.owners) instanceof Depots.Named named
+                  ? named.names()
+                  : cut.roster().names();
+          depots.stream()
+              .filter(depot -> cut.through(stream, depot) < window.end)
+              .forEach(
+                  depot -> first.putIfAbsent(depot, new Engine.Holdup(depot, stream, window.end)));
+        }
       }
+      return List.copyOf(first.values());
     }
-    return List.copyOf(first.values());
   }
 
   /** Whether the cut would make some total final. */
   boolean awaits(Cut cut) {
-    return closedBy(cut).findAny().isPresent();
+    synchronized (counter) {
+      return closedBy(cut).findAny().isPresent();
+    }
   }
 
   /** Whether a total is final under the cut. Every row from before the cut must be folded in. */
   boolean hasTotalUnder(Cut cut) {
-    if (due.isEmpty()
-        && (!Objects.equals(cut, searchedUnder) || partitionsSearched != counter.partitions())) {
-      searchedUnder = cut;
-      partitionsSearched = counter.partitions();
-      closedBy(cut).forEach(due::add);
+    synchronized (counter) {
+      if (due.isEmpty()
+          && (!Objects.equals(cut, searchedUnder) || partitionsSearched != counter.partitions())) {
+        searchedUnder = cut;
+        partitionsSearched = counter.partitions();
+        closedBy(cut).forEach(due::add);
+      }
+      return !due.isEmpty();
     }
-    return !due.isEmpty();
   }
 
   /** Whether the window of the next total must be counted again, by a new counter. */
@@ -106,20 +114,22 @@ final class WindowTotals {
 
   /** Takes one of the totals that {@link #hasTotalUnder} has found, earliest first. */
   Total takeTotal() {
-    Partition next = due.element();
-    next.groups = null;
-    var total =
-        new Total(
-            next.positions.getLong(taken),
-            next.counts.getLong(taken),
-            next.window.end,
-            next.owners);
-    if (++taken == next.counts.size()) {
-      taken = 0;
-      given.computeIfAbsent(next.window.end, _ -> new BitSet()).set(next.number);
-      counter.releaseIfSpent(due.remove());
+    synchronized (counter) {
+      Partition next = due.element();
+      next.groups = null;
+      var total =
+          new Total(
+              next.positions.getLong(taken),
+              next.counts.getLong(taken),
+              next.window.end,
+              next.owners);
+      if (++taken == next.counts.size()) {
+        taken = 0;
+        given.computeIfAbsent(next.window.end, _ -> new BitSet()).set(next.number);
+        counter.releaseIfSpent(due.remove());
+      }
+      return total;
     }
-    return total;
   }
 
   boolean wants(Partition partition) {
@@ -129,10 +139,12 @@ final class WindowTotals {
 
   /** It has been given all the totals of the windows that end before this time. */
   void forgetBefore(long time) {
-    if (time > from) {
-      from = time;
-      given.headMap(time).clear();
-      counter.forgetSpentWindows();
+    synchronized (counter) {
+      if (time > from) {
+        from = time;
+        given.headMap(time).clear();
+        counter.forgetSpentWindows();
+      }
     }
   }
 

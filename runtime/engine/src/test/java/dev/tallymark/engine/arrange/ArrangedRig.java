@@ -17,6 +17,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +47,9 @@ final class ArrangedRig {
             .stages()
             .get(1);
     List<ArrangedRead> reads = ArrangedReads.of(SCHEMA, stage);
-    var values = new ValueDictionary(1, SpillPages.NONE);
+    var context = new ArrangementContext(new MemoryFiles(), 1, limits);
     reads.forEach(
-        read -> byStream.put(streamOf(read), new Arrangement(SCHEMA, read.spec(), values, limits)));
+        read -> byStream.put(streamOf(read), new Arrangement(SCHEMA, read.spec(), context)));
     var setup = new Engine.Setup(SCHEMA, stage, Map.of(), Time.NEVER);
     var wiring = new ArrangedEngine.Wiring(setup, reads, read -> rowsOf(streamOf(read)));
     Engine inner =

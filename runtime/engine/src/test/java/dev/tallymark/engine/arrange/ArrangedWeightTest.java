@@ -8,7 +8,6 @@ import dev.tallymark.engine.Values;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ArrangedWeightTest {
@@ -25,27 +24,20 @@ class ArrangedWeightTest {
           .rowsOf("scan");
 
   @Test
-  void aKeyThatKeepsComingBackButHasFewRowsGetsNoIndex() {
+  void theIndexOfHotKeysIsWeighedAndNeverOutgrowsTheWriteBuffer() {
+    long mostWhileCold = 0;
+    long most = 0;
     for (long time = 0; time < 300; time++) {
       scanEachKey(time);
-      while (rows.dropOldestBelow(time - 2)) {}
-      assertThat(indexOfFirstKey()).isNull();
+      most = Math.max(most, rows.heapBytes());
+      mostWhileCold = time < 127 ? most : mostWhileCold;
+      assertThat(rows.findKey(Values.encode(List.of("C0"))).isHot()).isEqualTo(time >= 127);
     }
-  }
+    assertThat(most - mostWhileCold).isBetween(1L << 10, 32L << 10);
 
-  @Test
-  void anIndexIsWeighedByItsLeavesAndGivenUpWhenFewRowsAreLeft() {
-    for (long time = 0; time < 127; time++) {
-      scanEachKey(time);
-    }
-    long before = rows.heapBytes();
-    scanEachKey(127);
-    assertThat(rows.heapBytes() - before).isGreaterThan(3L * 1_100 * KEYS);
-    assertThat(indexOfFirstKey()).isNotNull();
-
-    while (rows.dropOldestBelow(125)) {}
-    assertThat(indexOfFirstKey()).isNull();
-    assertThat(rows.heapBytes()).isLessThan(before);
+    while (rows.dropOldestBelow(300)) {}
+    assertThat(rows.flush().files()).isEmpty();
+    assertThat(rows.heapBytes()).isZero();
   }
 
   @Test
@@ -86,9 +78,5 @@ class ArrangedWeightTest {
     for (int key = 0; key < KEYS; key++) {
       rows.append(Values.encode(List.of("C" + key, time)));
     }
-  }
-
-  private @Nullable TimeIndex indexOfFirstKey() {
-    return rows.indexOf(rows.findKey(Values.encode(List.of("C0"))));
   }
 }

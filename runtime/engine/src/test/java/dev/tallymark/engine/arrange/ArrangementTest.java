@@ -1,20 +1,35 @@
 package dev.tallymark.engine.arrange;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
-import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.DamagedFile;
+import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.Manifest;
+import dev.tallymark.storage.MemoryFiles;
+import dev.tallymark.storage.PooledWorkers;
+import dev.tallymark.storage.StoredFile;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** An arrangement against a plain list of the same rows. */
@@ -23,176 +38,258 @@ class ArrangementTest {
       Language.schema(
               new Source(
                   "schema",
-                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, weight: number)"))
+                  """
+                  .stream scan(parcel: symbol, depot: symbol owner, at: time clock, weight: number)
+                  .stream visit(guest: symbol, depot: symbol owner, at: time clock, age: number) offsite 48s"""))
           .orElseThrow();
-  private static final ArrangementSpec SPEC =
+  private static final ArrangementSpec SCANS =
       new ArrangementSpec(0, 0, List.of(0, 1, 2, 3), List.of());
+  private static final ArrangementSpec VISITS =
+      new ArrangementSpec(SCHEMA.streamNumber("visit"), 0, List.of(0, 1, 2, 3), List.of());
+  private static final ArrangementLimits SMALL = new ArrangementLimits(6, 20, 8, 8, 8, 8, 8);
 
-  private final class Disk implements SpillPages {
-    @Override
-    public Optional<MemorySegment> take() {
-      pagesTaken++;
-      return Optional.of(Pages.HEAP.take());
-    }
-
-    @Override
-    public void give(MemorySegment page) {
-      pagesTaken--;
-    }
-  }
-
-  private final ValueDictionary values = new ValueDictionary(1, new Disk());
-  private int pagesTaken;
+  private final MemoryFiles files = new MemoryFiles();
+  private final ArrangementContext small = new ArrangementContext(files, 1, SMALL);
+  private final ArrangementContext usual =
+      new ArrangementContext(files, 1, ArrangementLimits.DEFAULT);
+  private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
-  void aSearchFindsExactlyTheRowsOfItsKeyAndTimesWhileRowsComeAndGoAndSpill() {
-    var random = new SplittableRandom(1);
-    var rows = new Arrangement(SCHEMA, SPEC, values, new ArrangementLimits(6, 20, 8, 8, 8, 8, 8));
-    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
+  void aSearchFindsExactlyTheRowsOfItsKeyAndTimesWhileRowsComeAndGoAndAreOpenedAgain() {
+    var rows = new Arrangement(SCHEMA, SCANS, small);
     var model = new ArrayList<List<Object>>();
-    long[] extremes = {Long.MIN_VALUE, Long.MAX_VALUE, 0, 7};
     for (long now = 0; now < 30_000; now++) {
-      String key = key(random, now);
-      List<Object> row =
-          List.of(
-              key,
-              "d" + now / 50,
-              now + random.nextInt(100),
-              extremes[random.nextInt(now % 999 < 99 ? 4 : 1)]);
+      List<Object> row = row(now);
       rows.append(Values.encode(row));
       model.add(row);
       long floor = now - 5_000;
       rows.dropOldestBelow(floor);
-      if (now % 500 == 0) {
-        rows.spillLongStrings();
-        while (rows.spillOne()) {}
+      if (random.nextInt(10) == 0) {
+        var _ = rows.compactSome();
+      }
+      if (random.nextInt(now < 10_000 ? 20 : 1_500) == 0) {
+        Manifest manifest = rows.flush();
+        deleteAllBut(manifest.files());
+        rows = random.nextBoolean() ? rows : open(manifest);
         model.removeIf(old -> (long) old.get(2) < floor);
       }
       if (now % 20 == 0) {
         long from = floor + random.nextInt(5_000);
         long through = from + random.nextInt(5_000);
-        search.start(Values.encode(List.of(key)), from, through);
-        assertThat(drain(search))
+        assertThat(search(rows, row.getFirst(), from, through))
             .containsExactlyInAnyOrderElementsOf(
                 model.stream()
-                    .filter(
-                        one ->
-                            one.getFirst().equals(key)
-                                && from <= (long) one.get(2)
-                                && (long) one.get(2) <= through)
+                    .filter(one -> one.getFirst().equals(row.getFirst()))
+                    .filter(one -> from <= (long) one.get(2) && (long) one.get(2) <= through)
                     .toList());
       }
     }
     assertThat(rows.rows()).isBetween(5_000L, 5_300L);
-    assertThat(pagesTaken).isPositive();
 
-    while (rows.dropOldest()) {}
-    assertThat(List.of(rows.rows(), (long) values.size(), (long) pagesTaken)).containsOnly(0L);
+    while (rows.dropOldestBelow(Time.FOR_EVER)) {}
+    assertThat(rows.flush().files()).isEmpty();
+    assertThat(List.of(rows.rows(), rows.heapBytes(), rows.diskBytes())).containsOnly(0L);
+  }
+
+  @Test
+  void manyThreadsAppendAndReadWhatOneWould() {
+    List<List<Object>> model = LongStream.range(0, 20_000).mapToObj(this::row).toList();
+    List<byte[]> pieces =
+        model.stream()
+            .gather(Gatherers.windowFixed(7))
+            .map(some -> Values.encode(some.stream().flatMap(List::stream).toList()))
+            .toList();
+    var byKey = List.copyOf(model.stream().collect(Collectors.groupingBy(List::getFirst)).values());
+    try (var pool = Executors.newFixedThreadPool(3)) {
+      var workers = new PooledWorkers(pool, 4);
+      var rows = new Arrangement(SCHEMA, SCANS, new ArrangementContext(files, workers, 1, SMALL));
+      rows.append(pieces);
+
+      workers.run(
+          byKey.size(),
+          (i, _) ->
+              assertThat(search(rows, byKey.get(i).getFirst().getFirst()))
+                  .containsExactlyInAnyOrderElementsOf(byKey.get(i)));
+    }
   }
 
   @Test
   void aSearchOfAHotKeyLooksOnlyAtTheRowsInItsTimes() {
-    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
-    for (long at = 0; at < 100_000; at++) {
-      rows.append(Values.encode(List.of("hot", "d000", at, 1L)));
+    var rows = new Arrangement(SCHEMA, SCANS, small);
+    for (long at = 0; at < 10_000; at++) {
+      append(rows, "hot", "d000", at, 1L);
     }
-    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
-    search.start(Values.encode(List.of("hot")), 500, 509);
+    RowSource.Search search = new ArrangedTable(SCHEMA, SCANS, Time.NEVER, rows).newSearch();
+    search.start(Values.encode(List.of("hot")), 15, 24);
 
     assertThat(drain(search)).hasSize(10);
     assertThat(search.steps()).isEqualTo(10);
   }
 
   @Test
-  void aRowTakesOnlyTheBytesThatItsSegmentsValuesNeed() {
-    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
+  void theHeapDoesNotGrowWithHistoryAndARowTakesFewBytesOfDisk() {
+    var rows = new Arrangement(SCHEMA, SCANS, usual);
     int count = 1 << 20;
+    long mostHeap = 0;
     for (long i = 0; i < count; i++) {
-      rows.append(
-          Values.encode(
-              List.of(
-                  "NG" + (10_000_000_000_000L + i % (count / 8)),
-                  "d" + i % 600,
-                  1_800_000_000_000L + i,
-                  i % 200)));
+      append(rows, "NG" + (10_000_000_000_000L + i / 4), "d" + i % 600, 1_800_000_000L + i, i % 7);
+      mostHeap = i % 999 == 0 ? Math.max(mostHeap, rows.heapBytes()) : mostHeap;
     }
-    assertThat(rows.heapBytes() / count).isLessThanOrEqualTo(14);
+
+    assertThat(mostHeap).isLessThan(16 << 20);
+    assertThat(rows.heapBytes()).isZero();
+    assertThat(rows.diskBytes() / count).isLessThanOrEqualTo(15);
   }
 
   @Test
-  void keysThatAreNoLongerWrittenMoveToTheDiskAndStillWork() {
-    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
-    int keys = 100_000;
-    for (long i = 0; i < keys; i++) {
-      rows.append(Values.encode(List.of("NG" + i, "item " + i, i, 1L)));
+  void frequentFlushesLeaveFewFiles() {
+    var rows = new Arrangement(SCHEMA, SCANS, usual);
+    for (long i = 0; i < 200_000; i++) {
+      append(rows, i % 50 == 0 ? "hot" : "p" + i, "d0", i, 1L);
+      if (i % 100 == 0) {
+        assertThat(rows.flush().files()).hasSizeLessThan(50);
+        deleteAllBut(rows.files());
+      }
     }
-    long before = rows.heapBytes() + values.heapBytes();
-    while (rows.spillOne() || values.spillOne()) {}
-    assertThat(before - rows.heapBytes() - values.heapBytes()).isGreaterThan(25L * keys);
-
-    List<Object> later = List.of("NG77", "item 78", (long) keys, 2L);
-    rows.append(Values.encode(later));
-    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
-    search.start(Values.encode(List.of("NG77")), 0, keys);
-    assertThat(drain(search)).containsExactly(later, List.of("NG77", "item 77", 77L, 1L));
-
-    rows.dropOldest();
-    List<Object> reusing = List.of("a longer key", "a longer item", 0L, 3L);
-    rows.append(Values.encode(reusing));
-    for (List<Object> row : List.of(later, reusing)) {
-      search.start(Values.encode(row.subList(0, 1)), 0, keys);
-      assertThat(drain(search)).containsExactly(row);
-    }
-    rows.discard().abandon();
-    values.abandon();
-    assertThat(pagesTaken).isZero();
   }
 
   @Test
-  void aKeyMayComeAgainAndTurnHotWhileItsDroppedRowsAreBeingForgotten() {
-    var rows = new Arrangement(SCHEMA, SPEC, values, new ArrangementLimits(10, 3, 8, 8, 8, 8, 8));
-    for (long at = 0; at < 1024; at++) {
-      rows.append(Values.encode(List.of(at < 1022 ? "p" + at : "again", "d" + at, at, 1L)));
-    }
-    assertThat(rows.dropOldestBelow(2000)).isTrue();
-    assertThat(values.size()).isEqualTo(1024 - Arrangement.ROWS_PER_SLICE);
-    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
-    search.start(Values.encode(List.of("again")), 0, 3000);
-    assertThat(drain(search)).isEmpty();
+  void keysWithOneHashStayApartAlsoWhenOneTakesTheIdOfAnother() {
+    var rows = new Arrangement(SCHEMA, SCANS, small);
+    List<String> twins = Collisions.of(key -> rows.hashOf(Values.encode(List.of(key))));
+    List<Object> first = List.of(twins.getFirst(), "d0", 1L, 1L);
+    List<Object> second = List.of(twins.getLast(), "d0", 2L, 1L);
+    rows.append(new Out().raw(Values.encode(first)).raw(Values.encode(second)).toBytes());
+    var _ = rows.flush();
+    assertThat(search(rows, twins.getFirst())).containsExactly(first);
+    assertThat(search(rows, twins.getLast())).containsExactly(second);
 
-    List<Object> later = List.of("again", "d0", 2000L, 1L);
-    rows.append(Values.encode(later));
-    while (rows.dropOldestBelow(2000)) {}
-
-    search.start(Values.encode(List.of("again")), 0, 3000);
-    assertThat(drain(search)).containsExactly(later);
-    assertThat(values.size()).isEqualTo(1);
+    rows.dropOldestBelow(2);
+    append(rows, "other", "d0", 9L, 1L);
+    rows.dropOldestBelow(3);
+    rows.append(Values.encode(second));
+    var _ = rows.flush();
+    assertThat(search(rows, twins.getFirst())).isEmpty();
+    rows.append(Values.encode(first));
+    var _ = rows.flush();
+    while (rows.compactSome()) {}
+    assertThat(search(rows, twins.getFirst())).containsExactly(first);
+    assertThat(search(rows, twins.getLast())).containsExactly(second);
   }
 
   @Test
-  void aDiscardedArrangementGivesBackItsKeysAtOnceAndItsSymbolsInSlices() {
-    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
-    for (long i = 0; i < 100_000; i++) {
-      rows.append(Values.encode(List.of("NG" + i, "item " + i % 50_000, i, 1L)));
+  void aFileThatIsDamagedWhileItIsMappedNeverGivesAnotherRow() {
+    var rows = new Arrangement(SCHEMA, SCANS, small);
+    List<List<Object>> model = LongStream.range(0, 128).mapToObj(this::row).toList();
+    model.forEach(row -> rows.append(Values.encode(row)));
+    List<Object> keys = model.stream().map(List::getFirst).distinct().toList();
+    var right = keys.stream().map(key -> search(rows, key)).toList();
+    int noticed = 0;
+    for (StoredFile file : rows.flush().files()) {
+      var writable = new WritableFiles(files);
+      var opened =
+          Arrangement.open(
+              SCHEMA, SCANS, new ArrangementContext(writable.store(), 1, SMALL), rows.flush());
+      byte[] contents = writable.contentsOf(file);
+      for (int at = 0; at < contents.length; at += 1 + random.nextInt(20)) {
+        byte flip = (byte) (1 << random.nextInt(8));
+        contents[at] ^= flip;
+        try {
+          assertThat(keys.stream().map(key -> search(opened, key)).toList()).isEqualTo(right);
+        } catch (DamagedFile damage) {
+          assertThat(damage.file()).isEqualTo(file);
+          noticed++;
+        }
+        contents[at] ^= flip;
+      }
     }
-    rows.dropOldestBelow(40_000);
-    long before = rows.heapBytes();
-
-    DiscardedRows rest = rows.discard();
-    assertThat(before - rest.heapBytes()).isGreaterThan(20L * 100_000);
-    while (rest.releaseSome()) {}
-    assertThat(List.of(rest.heapBytes(), (long) values.size())).containsOnly(0L);
+    assertThat(noticed).isGreaterThan(300);
   }
 
-  /** A hot key, ordinary ones that come and go, and long ones. */
-  private static String key(SplittableRandom random, long now) {
+  @Test
+  void underAnOffsiteLimitAKeyLeavesEveryFileSoonAfterItsRows() {
+    var rows = new Arrangement(SCHEMA, VISITS, usual);
+    for (long at = 0; at < 100_000; at += 500) {
+      append(rows, "<guest " + at + ">", "d0", at, 1L);
+      append(rows, "another length", "d0", at, 1L);
+      while (rows.dropOldestBelow(at - 48_000) || rows.compactSome()) {}
+      String stored =
+          rows.flush().files().stream()
+              .map(file -> new String(files.map(file).toArray(ValueLayout.JAVA_BYTE), ISO_8859_1))
+              .map(lines -> lines.replaceAll("(?s)(.{60}).{4}", "$1")) // without their checksums
+              .collect(Collectors.joining());
+
+      assertThat(stored.contains("<guest " + Math.max(0, at - 48_000) + ">")).isTrue();
+      assertThat(stored.contains("<guest " + (at - 49_500) + ">")).isFalse();
+    }
+  }
+
+  /** Maps copies of the files, which the test can change. */
+  private static final class WritableFiles {
+    private final Map<StoredFile, byte[]> copies = new HashMap<>();
+    private final FileStore files;
+
+    WritableFiles(FileStore files) {
+      this.files = files;
+    }
+
+    byte[] contentsOf(StoredFile file) {
+      return copies.computeIfAbsent(file, _ -> files.map(file).toArray(ValueLayout.JAVA_BYTE));
+    }
+
+    FileStore store() {
+      return (FileStore)
+          Proxy.newProxyInstance(
+              FileStore.class.getClassLoader(),
+              new Class<?>[] {FileStore.class},
+              (_, method, arguments) ->
+                  method.getName().equals("map")
+                      ? MemorySegment.ofArray(contentsOf((StoredFile) arguments[0]))
+                      : method.invoke(files, arguments));
+    }
+  }
+
+  /** Of a hot key, of ordinary ones that come and go, or of long ones. */
+  private List<Object> row(long now) {
     long serial = now / 10 + random.nextInt(100);
-    return switch (random.nextInt(5)) {
-      case 0 -> "hot";
-      case 2 -> "é" + serial;
-      case 1 -> serial + " is long.".repeat(8 + (int) (serial % 40));
-      default -> "p".repeat(1 + (int) (serial % 30)) + serial;
-    };
+    String key =
+        switch (random.nextInt(5)) {
+          case 0 -> "hot";
+          case 2 -> "é" + serial;
+          case 1 -> serial + " is long.".repeat(8 + (int) (serial % 40));
+          default -> "p".repeat(1 + (int) (serial % 30)) + serial;
+        };
+    String depot = List.of("", "d", "\0", "dépôt ", "a long name ").get(random.nextInt(5));
+    long[] extremes = {Long.MIN_VALUE, Long.MAX_VALUE, 0, 7};
+    return List.of(
+        key,
+        depot.isEmpty() ? depot : depot + now / 5,
+        now + random.nextInt(100),
+        extremes[random.nextInt(now % 999 < 99 ? 4 : 1)]);
+  }
+
+  private Arrangement open(Manifest manifest) {
+    var out = new Out();
+    manifest.write(out);
+    return Arrangement.open(SCHEMA, SCANS, small, Manifest.read(new In(out.toBytes())));
+  }
+
+  private void deleteAllBut(List<StoredFile> kept) {
+    files.list().stream().filter(file -> !kept.contains(file)).forEach(files::delete);
+  }
+
+  private static void append(Arrangement rows, Object... row) {
+    rows.append(Values.encode(List.of(row)));
+  }
+
+  private static List<List<Object>> search(Arrangement rows, Object key) {
+    return search(rows, key, Time.NEVER, Time.FOR_EVER);
+  }
+
+  private static List<List<Object>> search(Arrangement rows, Object key, long from, long through) {
+    RowSource.Search search = new ArrangedTable(SCHEMA, SCANS, Time.NEVER, rows).newSearch();
+    search.start(Values.encode(List.of(key)), from, through);
+    return drain(search);
   }
 
   private static List<List<Object>> drain(RowSource.Search search) {

@@ -15,6 +15,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -152,9 +153,8 @@ class CountedInputTest {
   }
 
   private static CountedInput inputOf(String program) {
-    var values = new ValueDictionary(1, SpillPages.NONE);
-    return inputOf(
-        program, read -> new Arrangement(SCHEMA, read.spec(), values, ArrangementLimits.DEFAULT));
+    var context = new ArrangementContext(new MemoryFiles(), 1, ArrangementLimits.DEFAULT);
+    return inputOf(program, read -> new Arrangement(SCHEMA, read.spec(), context));
   }
 
   private static CountedInput inputOf(String program, Function<ArrangedRead, Arrangement> choice) {

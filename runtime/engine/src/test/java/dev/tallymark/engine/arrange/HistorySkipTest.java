@@ -17,6 +17,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.MemoryFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,10 +126,10 @@ class HistorySkipTest {
             .stages()
             .get(1);
     List<ArrangedRead> reads = ArrangedReads.of(SCHEMA, stage);
-    var values = new ValueDictionary(1, SpillPages.NONE);
+    var context = new ArrangementContext(new MemoryFiles(), 1, LIMITS);
     var earlyKeys = new KeyFilter(LIMITS.watchedKeys());
     for (ArrangedRead read : reads) {
-      var rows = new Arrangement(SCHEMA, read.spec(), values, LIMITS);
+      var rows = new Arrangement(SCHEMA, read.spec(), context);
       rows.arrivals().start(earlyKeys);
       rows.arrivals().expectThrough(500);
       byStream.put(streamOf(read), rows);

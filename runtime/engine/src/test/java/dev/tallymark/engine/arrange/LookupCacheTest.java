@@ -7,6 +7,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,8 @@ class LookupCacheTest {
                   "schema", ".stream scan(parcel: symbol, depot: symbol owner, at: time clock)"))
           .orElseThrow();
 
-  private final ValueDictionary values = new ValueDictionary(1, SpillPages.NONE);
+  private final ArrangementContext context =
+      new ArrangementContext(new MemoryFiles(), 1, ArrangementLimits.DEFAULT);
   private final Arrangement own = arrangement();
   private final Arrangement searched = arrangement();
   private final LookupCache cache = new LookupCache();
@@ -45,6 +47,6 @@ class LookupCacheTest {
 
   private Arrangement arrangement() {
     var spec = new ArrangementSpec(0, 0, List.of(0, 2), List.of());
-    return new Arrangement(SCHEMA, spec, values, ArrangementLimits.DEFAULT);
+    return new Arrangement(SCHEMA, spec, context);
   }
 }

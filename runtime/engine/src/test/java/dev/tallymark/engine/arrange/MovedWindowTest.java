@@ -23,7 +23,7 @@ class MovedWindowTest {
     rig.append("scan", "early", "d0", 100L);
     rig.advance(closedThrough(50));
     // As FutureRows leaves it: the first place is gone, and the row is there again.
-    rig.rowsOf("scan").dropOldest();
+    rig.rowsOf("scan").dropOldestBelow(Long.MAX_VALUE);
     rig.append("scan", "early", "d0", 100L);
     rig.append("scan", "a", "d1", 101L);
     rig.append("scan", "b", "d1", 102L);

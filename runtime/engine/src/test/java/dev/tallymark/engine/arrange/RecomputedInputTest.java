@@ -12,6 +12,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class RecomputedInputTest {
           .get(1);
   private final ArrangedRead read = ArrangedReads.of(SCHEMA, stage).getFirst();
   private final Arrangement rows =
-      new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, SpillPages.NONE), LIMITS);
+      new Arrangement(SCHEMA, read.spec(), new ArrangementContext(new MemoryFiles(), 1, LIMITS));
   private final RowBatch batch = new RowBatch(LIMITS);
 
   @Test

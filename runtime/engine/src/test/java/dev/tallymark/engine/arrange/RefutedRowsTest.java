@@ -11,6 +11,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.storage.MemoryFiles;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,7 @@ class RefutedRowsTest {
       new Arrangement(
           SCHEMA,
           silentFor(5).getFirst().spec(),
-          new ValueDictionary(1, SpillPages.NONE),
-          ArrangementLimits.DEFAULT);
+          new ArrangementContext(new MemoryFiles(), 1, ArrangementLimits.DEFAULT));
 
   RefutedRowsTest() {
     rows.append(Values.encode(List.of("a", 10L, "a", 12L, "a", 16L)));

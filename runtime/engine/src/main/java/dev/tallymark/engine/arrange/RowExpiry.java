@@ -1,0 +1,78 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.seal.Time;
+import dev.tallymark.storage.row.Segment;
+import dev.tallymark.storage.row.Segments;
+import dev.tallymark.storage.table.RowTable;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when the rows of an arrangement leave. They go oldest first, a segment at a time, once
+ * all its clocks are below the floor.
+ *
+ * <p>Under an {@code offsite} limit they must also leave the files in time, keys and all. So a
+ * segment then spans only a small part of the limit, and a file is rewritten once a dropped row in
+ * it is that much below the floor. Both count in event time.
+ */
+final class RowExpiry {
+  /** A row outlasts its window by at most so small a part of the limit. */
+  private static final int STEPS_PER_LIMIT = 48;
+
+  private final RowTable table;
+  private final Segments segments;
+  private final OptionalLong stepMillis;
+
+  /** By a segment's start, its latest clock but for the rows that {@link FutureRows} has moved. */
+  private final Long2LongOpenHashMap latestKept = new Long2LongOpenHashMap(0);
+
+  /** The least clock of a dropped row that may still be in a file. */
+  private long earliestDropped;
+
+  RowExpiry(RowTable table, OptionalLong offsiteMillis) {
+    this.table = table;
+    segments = table.segments();
+    stepMillis = offsiteMillis.stream().map(limit -> limit / STEPS_PER_LIMIT).findFirst();
+    earliestDropped = segments.tail() == 0 ? Time.FOR_EVER : Time.NEVER;
+  }
+
+  /** Whether rows up to this clock may join the open segment without keeping its saved ones. */
+  boolean mayJoinOpenSegment(LongSupplier latestClock) {
+    return stepMillis.isEmpty()
+        || !segments.isOpenSegmentSaved()
+        || !isStepApart(segments.at(segments.head() - 1).earliest(), latestClock.getAsLong());
+  }
+
+  void keepOnlyThrough(long segmentStart, long clock) {
+    if (segmentStart >= segments.tail()) {
+      latestKept.put(segmentStart, clock);
+    }
+  }
+
+  /** An open segment that the floor has entered is ended, so that it can be dropped in time. */
+  boolean dropOldestBelow(long floor) {
+    if (segments.tail() < segments.head()) {
+      Segment oldest = segments.at(segments.tail());
+      if (segments.head() < segments.endOf(oldest.start()) && oldest.earliest() < floor) {
+        segments.endSegment();
+      }
+      if (latestKept.getOrDefault(oldest.start(), oldest.latest()) < floor) {
+        latestKept.remove(oldest.start());
+        earliestDropped = Math.min(earliestDropped, oldest.earliest());
+        table.dropOldest();
+        return true;
+      }
+    }
+    if (isStepApart(earliestDropped, floor)) {
+      earliestDropped = Time.FOR_EVER;
+      table.purge();
+    }
+    return false;
+  }
+
+  private boolean isStepApart(long earlier, long later) {
+    return stepMillis.isPresent() && Saturating.add(earlier, stepMillis.getAsLong()) < later;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tallymark.storage.block;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The unit in which files are checked: one cache line, whose last four bytes are a checksum of the
+ * others and of the line's place. A mapped file can be damaged at any time, so every read checks
+ * the line that it has loaded anyway.
+ */
+final class Lines {
+  static final int BYTES = 64;
+  static final int PAYLOAD_BYTES = BYTES - Integer.BYTES;
+  static final int PAYLOAD_BITS = PAYLOAD_BYTES * Byte.SIZE;
+
+  /** Where the last load of eight bytes within a line begins. */
+  static final int LAST_WORD = BYTES - Long.BYTES;
+
+  static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle ARRAY_WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Lines() {}
+
+  static boolean isIntact(MemorySegment memory, long line, long salt) {
+    long a = mix(mix(salt + line, memory.get(WORD, line)), memory.get(WORD, line + 8));
+    long b = mix(mix(~salt, memory.get(WORD, line + 16)), memory.get(WORD, line + 24));
+    a = mix(mix(a, memory.get(WORD, line + 32)), memory.get(WORD, line + 40));
+    long last = memory.get(WORD, line + LAST_WORD);
+    return withChecksum(a, mix(b, memory.get(WORD, line + 48)), last) == last;
+  }
+
+  /** Writes the checksum that {@link #isIntact} expects. */
+  static void seal(byte[] bytes, int line, long salt) {
+    long a = mix(mix(salt + line, word(bytes, line)), word(bytes, line + 8));
+    long b = mix(mix(~salt, word(bytes, line + 16)), word(bytes, line + 24));
+    a = mix(mix(a, word(bytes, line + 32)), word(bytes, line + 40));
+    long last = word(bytes, line + LAST_WORD);
+    ARRAY_WORD.set(bytes, line + LAST_WORD, withChecksum(a, mix(b, word(bytes, line + 48)), last));
+  }
+
+  private static long word(byte[] bytes, int at) {
+    return (long) ARRAY_WORD.get(bytes, at);
+  }
+
+  private static long withChecksum(long a, long b, long last) {
+    long payload = last & 0xFFFF_FFFFL;
+    return (mix(a, mix(b, payload)) & ~0xFFFF_FFFFL) | payload;
+  }
+
+  private static long mix(long state, long word) {
+    return Long.rotateLeft(state ^ word, 29) * 0x9E3779B97F4A7C15L;
+  }
+}

@@ -1,0 +1,207 @@
+package dev.tallymark.storage.block;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An array of numbers in a block. Each is stored as its distance from the least, in as few bits as
+ * the greatest needs, and none lies across two lines. A few numbers lie in the header instead.
+ */
+public final class PackedLongs {
+  private static final int MOST_IN_HEADER = 8;
+
+  /** A wider number takes whole bytes, so that one load of eight bytes gets all of it. */
+  private static final int WIDEST_UNALIGNED = Long.SIZE - Byte.SIZE;
+
+  private final Block block;
+  private final MemorySegment memory;
+  private final int size;
+  private final long @Nullable [] few;
+  private final long least;
+  private final int bits;
+  private final long mask;
+  private final int firstLine;
+  private final int perLine;
+
+  /** The high word of a product with this is a quotient by {@code perLine}. */
+  private final long reciprocal;
+
+  public PackedLongs(Block block, In header) {
+    this.block = block;
+    memory = block.memory();
+    size = header.index();
+    few = size > MOST_IN_HEADER ? null : new long[size];
+    for (int i = 0; few != null && i < size; i++) {
+      few[i] = header.signed();
+    }
+    least = few == null ? header.signed() : 0;
+    bits = few == null ? header.index() : 0;
+    firstLine = bits == 0 ? 0 : header.index();
+    mask = -1L >>> (Long.SIZE - bits);
+    perLine = Lines.PAYLOAD_BITS / Math.max(1, bits);
+    reciprocal = Long.divideUnsigned(-1L, perLine) + 1;
+  }
+
+  public static void write(BlockBuilder block, long[] values, int from, int to) {
+    Out header = block.header().natural(to - from);
+    if (to - from <= MOST_IN_HEADER) {
+      Arrays.stream(values, from, to).forEach(header::signed);
+      return;
+    }
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      least = Math.min(least, values[i]);
+      greatest = Math.max(greatest, values[i]);
+    }
+    int needed = Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
+    int bits = needed > WIDEST_UNALIGNED ? Long.SIZE : needed;
+    header.signed(least).natural(bits);
+    if (bits > 0) {
+      int perLine = Lines.PAYLOAD_BITS / bits;
+      int line = block.addLines(Math.ceilDiv(to - from, perLine));
+      header.natural(line);
+      for (int i = from; i < to; i += perLine, line += Lines.BYTES) {
+        fillLine(block.bytes(), line, values, i, Math.min(to, i + perLine), least, bits);
+      }
+    }
+  }
+
+  private static void fillLine(
+      byte[] bytes, int line, long[] values, int from, int to, long least, int bits) {
+    int at = line;
+    long word = 0;
+    int filled = 0;
+    for (int i = from; i < to; i++) {
+      long value = values[i] - least;
+      word |= value << filled;
+      filled += bits;
+      if (filled >= Long.SIZE) {
+        Lines.ARRAY_WORD.set(bytes, at, word);
+        at += Long.BYTES;
+        filled -= Long.SIZE;
+        word = filled == 0 ? 0 : value >>> (bits - filled);
+      }
+    }
+    Lines.ARRAY_WORD.set(bytes, at, word);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long get(int index) {
+    if (bits == 0) {
+      return few == null ? least : few[index];
+    }
+    int number = lineNumberOf(index);
+    long value = extract(offsetOf(number), index - number * perLine);
+    block.check(offsetOf(number));
+    return value;
+  }
+
+  /**
+   * Loads a number ahead of its use, so that the misses of several reads overlap. It takes any
+   * index, and its result is unchecked: it may only choose what else to touch.
+   */
+  public long touch(int index) {
+    if (bits == 0 || Integer.compareUnsigned(index, size) >= 0) {
+      return 0;
+    }
+    int number = lineNumberOf(index);
+    return extract(offsetOf(number), index - number * perLine);
+  }
+
+  /** Copies consecutive numbers. */
+  public void read(int from, int to, long[] into, int at) {
+    if (bits == 0) {
+      for (int i = from; i < to; i++) {
+        into[at + i - from] = get(i);
+      }
+      return;
+    }
+    for (int index = from, number = lineNumberOf(from); index < to; number++) {
+      long line = offsetOf(number);
+      int first = number * perLine;
+      for (int end = Math.min(to, first + perLine); index < end; index++) {
+        into[at + index - from] = extract(line, index - first);
+      }
+      block.check(line);
+    }
+  }
+
+  /** Replaces ascending indexes by the numbers at them. Each line is checked once. */
+  public void gather(long[] indexes, int count) {
+    if (bits == 0) {
+      for (int i = 0; i < count; i++) {
+        indexes[i] = get((int) indexes[i]);
+      }
+      return;
+    }
+    for (int i = 0; i < count; ) {
+      int number = lineNumberOf((int) indexes[i]);
+      long line = offsetOf(number);
+      int first = number * perLine;
+      for (; i < count && indexes[i] < first + perLine; i++) {
+        indexes[i] = extract(line, (int) indexes[i] - first);
+      }
+      block.check(line);
+    }
+  }
+
+  /** The first index in a range whose number lies from one value through another, or {@code to}. */
+  public int find(int from, int to, long low, long high) {
+    if (bits == 0) {
+      int index = from;
+      while (index < to && (get(index) < low || get(index) > high)) {
+        index++;
+      }
+      return index;
+    }
+    for (int index = from, number = lineNumberOf(from); index < to; number++) {
+      long line = offsetOf(number);
+      int first = number * perLine;
+      int end = Math.min(to, first + perLine);
+      while (index < end
+          && Long.compareUnsigned(extract(line, index - first) - low, high - low) > 0) {
+        index++;
+      }
+      block.check(line);
+      if (index < end) {
+        return index;
+      }
+    }
+    return to;
+  }
+
+  /** How many numbers are less than this one. They must be in ascending order. */
+  public int rank(long value) {
+    int low = 0;
+    for (int high = size; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (get(middle) < value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int lineNumberOf(int index) {
+    return (int) Math.multiplyHigh(index, reciprocal);
+  }
+
+  private long offsetOf(int lineNumber) {
+    return firstLine + (long) lineNumber * Lines.BYTES;
+  }
+
+  private long extract(long line, int place) {
+    int bit = place * bits;
+    int at = Math.min(bit >>> 3, Lines.LAST_WORD);
+    return least + ((memory.get(Lines.WORD, line + at) >>> (bit - at * Byte.SIZE)) & mask);
+  }
+}

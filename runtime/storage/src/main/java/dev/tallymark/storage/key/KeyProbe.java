@@ -1,0 +1,247 @@
+package dev.tallymark.storage.key;
+
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import dev.tallymark.storage.block.Spans;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches a {@link KeyIndex} for a batch of keys at once, so that their cache misses overlap. It
+ * is the scratch memory of one thread.
+ */
+public final class KeyProbe {
+  private static final KeyTable NO_TABLE = new KeyBuffer();
+
+  /** By slot, the id of each key. Of a key that was not found, only the hash is left. */
+  private final long[] ids;
+
+  private final long[] states;
+  private final long[] spans;
+  private final KeyTable[] tables;
+  private final int[] places;
+
+  /** A bit for each ordinal that another key with the same hash has. */
+  private final int[] takenOrdinals;
+
+  /** The slots that have not been found yet. */
+  private final int[] pending;
+
+  private int pendingCount;
+
+  /** Where the texts lie, or null while keys are searched by their ids. */
+  private byte @Nullable [] source;
+
+  private byte[] storedText = {};
+  private byte[] copiedTexts = {};
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
+  private long prefetched;
+
+  public KeyProbe(int capacity) {
+    ids = new long[capacity];
+    states = new long[capacity];
+    spans = new long[capacity];
+    tables = new KeyTable[capacity];
+    places = new int[capacity];
+    takenOrdinals = new int[capacity];
+    pending = new int[capacity];
+  }
+
+  /** Returns the state of a key. {@link #foundId} then has its id. */
+  public long find(KeyIndex index, long firstId, byte[] text) {
+    ids[0] = firstId;
+    spans[0] = Spans.of(0, text.length);
+    search(index, 1, text);
+    return states[0];
+  }
+
+  public long foundId() {
+    return states[0] == KeyIds.NO_ROWS ? KeyIds.NONE : ids[0];
+  }
+
+  public long stateOf(KeyIndex index, long id) {
+    ids[0] = id;
+    search(index, 1, null);
+    return states[0];
+  }
+
+  /** The key must have a row. */
+  public void writeText(KeyIndex index, long id, Out out) {
+    var _ = stateOf(index, id);
+    copyTexts(1);
+    out.raw(copiedTexts, 0, Spans.length(spans[0]));
+  }
+
+  /** Replaces the ids that some keys have in one index by their states in another, or the same. */
+  public void translate(KeyIndex from, KeyIndex to, long[] keys, int count) {
+    for (int first = 0; first < count; first += ids.length) {
+      int size = Math.min(ids.length, count - first);
+      System.arraycopy(keys, first, ids, 0, size);
+      search(from, size, null);
+      if (!from.equals(to)) {
+        copyTexts(size);
+        search(to, size, copiedTexts);
+      }
+      System.arraycopy(states, 0, keys, first, size);
+      release(size);
+    }
+  }
+
+  /**
+   * Makes some rows the last of their keys, in order. Only one thread at a time may add the keys of
+   * a partition.
+   */
+  public void add(KeyIndex index, NewKeys rows, int from, int to, long firstPosition) {
+    for (int first = from; first < to; first += ids.length) {
+      int size = Math.min(ids.length, to - first);
+      System.arraycopy(rows.ids, first, ids, 0, size);
+      System.arraycopy(rows.spans, first, spans, 0, size);
+      search(index, size, rows.texts);
+      for (int slot = 0; slot < size; slot++) {
+        enter(index, slot, rows.texts, firstPosition + rows.rows[first + slot]);
+      }
+      System.arraycopy(ids, 0, rows.ids, first, size);
+      System.arraycopy(states, 0, rows.earlierStates, first, size);
+      release(size);
+    }
+  }
+
+  /** A probe that is kept must not keep a buffer from being freed. */
+  private void release(int count) {
+    Arrays.fill(tables, 0, count, NO_TABLE);
+    source = null;
+  }
+
+  /** It looks in the buffer once more, since an earlier slot may have had the same hash. */
+  private void enter(KeyIndex index, int slot, byte[] texts, long position) {
+    KeyBuffer buffer = index.bufferOf(ids[slot]);
+    long low = KeyIds.firstOf(ids[slot]);
+    long high = low + KeyIds.LAST_ORDINAL;
+    int place = buffer.first(low, high);
+    for (; place != KeyTable.ABSENT; place = buffer.next(place, low, high)) {
+      if (KeyIds.lastRow(buffer.state(place)) >= index.tail()) {
+        if (buffer.hasText(place, texts, spans[slot])) {
+          ids[slot] = low + buffer.ordinal(place);
+          states[slot] = buffer.state(place);
+          break;
+        }
+        takenOrdinals[slot] |= 1 << buffer.ordinal(place);
+      }
+    }
+    if (states[slot] == KeyIds.NO_ROWS) {
+      ids[slot] = low + Integer.numberOfTrailingZeros(~takenOrdinals[slot]);
+      Invariant.check(ids[slot] <= high, "few keys have one hash");
+    }
+    int count = Math.min(index.hotKeyRows(), KeyIds.count(states[slot]) + 1);
+    if (place == KeyTable.ABSENT) {
+      buffer.put(ids[slot], KeyIds.state(position, count), texts, spans[slot]);
+    } else {
+      buffer.setState(place, KeyIds.state(position, count));
+    }
+  }
+
+  private void search(KeyIndex index, int count, byte @Nullable [] texts) {
+    source = texts;
+    pendingCount = count;
+    for (int slot = 0; slot < count; slot++) {
+      ids[slot] = texts == null ? ids[slot] : KeyIds.firstOf(ids[slot]);
+      states[slot] = KeyIds.NO_ROWS;
+      takenOrdinals[slot] = 0;
+      tables[slot] = index.bufferOf(ids[slot]);
+      pending[slot] = slot;
+    }
+    searchTables(index.tail());
+    for (int run = index.runCount() - 1; run >= 0 && pendingCount > 0; run--) {
+      List<KeyBlock> blocks = index.blocksOfRun(run);
+      int shift = KeyIds.BITS - Integer.numberOfTrailingZeros(blocks.size());
+      for (int i = 0; i < pendingCount; i++) {
+        tables[pending[i]] = blocks.get((int) (ids[pending[i]] >>> shift));
+      }
+      searchTables(index.tail());
+    }
+  }
+
+  /** Looks for each pending key in its table. */
+  private void searchTables(long tail) {
+    long spread = source == null ? 0 : KeyIds.LAST_ORDINAL;
+    long sum = 0;
+    if (pendingCount > 1) {
+      for (int i = 0; i < pendingCount; i++) {
+        sum += tables[pending[i]].touchBucket(ids[pending[i]]);
+      }
+      for (int i = 0; i < pendingCount; i++) {
+        sum += tables[pending[i]].touchIds(ids[pending[i]]);
+      }
+    }
+    for (int i = 0; i < pendingCount; i++) {
+      int slot = pending[i];
+      places[slot] = tables[slot].first(ids[slot], ids[slot] + spread);
+    }
+    for (int i = 0; i < pendingCount; i++) {
+      int slot = pending[i];
+      if (places[slot] != KeyTable.ABSENT) {
+        sum += tables[slot].touchState(places[slot]);
+        sum += source == null ? 0 : tables[slot].touchText(places[slot]);
+      }
+    }
+    prefetched = sum;
+    int left = 0;
+    for (int i = 0; i < pendingCount; i++) {
+      int slot = pending[i];
+      if (places[slot] == KeyTable.ABSENT || !confirm(slot, spread, tail)) {
+        pending[left++] = slot;
+      }
+    }
+    pendingCount = left;
+  }
+
+  /** An entry whose last row has been dropped is dead, and its id may be another key's by now. */
+  private boolean confirm(int slot, long spread, long tail) {
+    KeyTable table = tables[slot];
+    long low = ids[slot];
+    for (int at = places[slot]; at != KeyTable.ABSENT; at = table.next(at, low, low + spread)) {
+      long state = table.state(at);
+      if (KeyIds.lastRow(state) < tail) {
+        continue;
+      }
+      if (source == null || hasText(table, at, source, spans[slot])) {
+        ids[slot] = source == null ? low : low + table.ordinal(at);
+        states[slot] = state;
+        places[slot] = at;
+        return true;
+      }
+      takenOrdinals[slot] |= 1 << table.ordinal(at);
+    }
+    return false;
+  }
+
+  private boolean hasText(KeyTable table, int place, byte[] texts, long span) {
+    int length = table.textLength(place);
+    if (length > storedText.length) {
+      storedText = new byte[length];
+    }
+    table.readText(place, length, storedText, 0);
+    return Spans.equal(storedText, Spans.of(0, length), texts, span);
+  }
+
+  private void copyTexts(int count) {
+    long sum = 0;
+    for (int slot = 0; slot < count; slot++) {
+      Invariant.check(states[slot] != KeyIds.NO_ROWS, "the key of every row is indexed");
+      sum += tables[slot].touchText(places[slot]);
+    }
+    prefetched = sum;
+    for (int slot = 0, at = 0; slot < count; slot++) {
+      int length = tables[slot].textLength(places[slot]);
+      if (at + length > copiedTexts.length) {
+        copiedTexts = ByteArrays.grow(copiedTexts, at + length);
+      }
+      tables[slot].readText(places[slot], length, copiedTexts, at);
+      spans[slot] = Spans.of(at, length);
+      at += length;
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.tallymark.storage.row;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A segment in the write buffer. Several threads may fill rows of their own at once. */
+public final class BufferedSegment implements Segment {
+  private static final int INDEXED_WORD_BYTES = 80;
+
+  /** The rows of each word of one column. The first reader after an append brings it up to date. */
+  private static final class RowsByWord {
+    final Long2ObjectOpenHashMap<IntArrayList> rows = new Long2ObjectOpenHashMap<>(0);
+    volatile int size;
+
+    synchronized void extend(long[] words, int end) {
+      for (int row = size; row < end; row++) {
+        rows.computeIfAbsent(words[row], _ -> new IntArrayList(2)).add(row);
+      }
+      size = end;
+    }
+  }
+
+  private final long start;
+  private final long[][] words;
+  private final byte[][][] texts;
+  private final List<ColumnKind> kinds;
+  private final RowsByWord[] indexes;
+  private int size;
+  private long earliest = Long.MAX_VALUE;
+  private long latest = Long.MIN_VALUE;
+  private long textBytes;
+
+  BufferedSegment(long start, List<ColumnKind> kinds) {
+    this.start = start;
+    this.kinds = kinds;
+    words = new long[kinds.size()][0];
+    texts = new byte[kinds.size()][0][];
+    indexes = Stream.generate(RowsByWord::new).limit(kinds.size()).toArray(RowsByWord[]::new);
+  }
+
+  /** Adds rows, which must be filled before anything reads them. */
+  void extend(int rows, int mostRows) {
+    size += rows;
+    if (size > words[0].length) {
+      int capacity = Math.min(mostRows, Math.max(size, 2 * words[0].length));
+      for (int column = 0; column < words.length; column++) {
+        words[column] = Arrays.copyOf(words[column], capacity);
+        if (kinds.get(column) == ColumnKind.SYMBOL) {
+          texts[column] = Arrays.copyOf(texts[column], capacity);
+        }
+      }
+    }
+  }
+
+  /** A column's words by row, to be filled. */
+  public long[] words(int column) {
+    return words[column];
+  }
+
+  /** A column's texts by row, to be filled where the word is a hash. */
+  public byte[][] texts(int column) {
+    return texts[column];
+  }
+
+  /** These rows have been filled, with texts that take so much memory. */
+  public void filled(int from, int to, long bytesOfTexts) {
+    long[] clocks = words[kinds.indexOf(ColumnKind.CLOCK)];
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int row = from; row < to; row++) {
+      least = Math.min(least, clocks[row]);
+      greatest = Math.max(greatest, clocks[row]);
+    }
+    synchronized (this) {
+      earliest = Math.min(earliest, least);
+      latest = Math.max(latest, greatest);
+      textBytes += bytesOfTexts;
+    }
+  }
+
+  long textBytes() {
+    return textBytes;
+  }
+
+  long heapBytes() {
+    long bytes = textBytes;
+    for (int column = 0; column < words.length; column++) {
+      bytes += (long) Long.BYTES * words[column].length;
+      bytes += (long) Integer.BYTES * (texts[column].length + indexes[column].size);
+      bytes += (long) INDEXED_WORD_BYTES * indexes[column].rows.size();
+    }
+    return bytes;
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public long earliest() {
+    return earliest;
+  }
+
+  @Override
+  public long latest() {
+    return latest;
+  }
+
+  @Override
+  public long get(int row, int column) {
+    return words[column][row];
+  }
+
+  @Override
+  public long touch(int row, int column) {
+    return get(row, column);
+  }
+
+  @Override
+  public void gather(int column, long[] rows, int count) {
+    long[] own = words[column];
+    for (int i = 0; i < count; i++) {
+      rows[i] = own[(int) rows[i]];
+    }
+  }
+
+  @Override
+  public byte[] text(int row, int column) {
+    return texts[column][row];
+  }
+
+  @Override
+  public int findEqual(int column, long word, int from, int to, int[] found) {
+    RowsByWord index = indexes[column];
+    if (index.size < size) {
+      index.extend(words[column], size);
+    }
+    if (!(index.rows.get(word) instanceof IntArrayList rows)) {
+      return 0;
+    }
+    int place = Arrays.binarySearch(rows.elements(), 0, rows.size(), from);
+    int count = 0;
+    for (int i = place < 0 ? ~place : place;
+        i < rows.size() && rows.getInt(i) < to && count < found.length;
+        i++) {
+      found[count++] = rows.getInt(i);
+    }
+    return count;
+  }
+}

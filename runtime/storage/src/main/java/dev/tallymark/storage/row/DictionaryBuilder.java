@@ -1,0 +1,135 @@
+package dev.tallymark.storage.row;
+
+import dev.tallymark.storage.block.BlockBuilder;
+import dev.tallymark.storage.block.Hashes;
+import dev.tallymark.storage.block.PackedLongs;
+import dev.tallymark.storage.block.PackedTexts;
+import dev.tallymark.storage.block.Spans;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.IntStream;
+
+/** Writes the {@link ColumnDictionary} of one column. */
+final class DictionaryBuilder {
+  /** Numbers get a dictionary if there is at most one distinct value for this many rows. */
+  private static final int ROWS_PER_LISTED_NUMBER = 16;
+
+  /** With fewer values, most groups of rows have each of them. */
+  private static final int FEWEST_INDEXED_VALUES = 9;
+
+  private final long seed;
+  private final LongArrayList words = new LongArrayList();
+
+  /** By a word times a secret, so that nobody can choose words that collide. */
+  private final Long2IntOpenHashMap codesOfWords = new Long2IntOpenHashMap();
+
+  /** By the hash of a text, or by the next free number if another text has that. */
+  private final Long2IntOpenHashMap codesOfTexts = new Long2IntOpenHashMap();
+
+  private final LongArrayList spans = new LongArrayList();
+  private byte[] texts = {};
+  private int textBytes;
+
+  /** By row. */
+  private long[] codes = {};
+
+  DictionaryBuilder(long seed) {
+    this.seed = seed;
+    codesOfWords.defaultReturnValue(-1);
+    codesOfTexts.defaultReturnValue(-1);
+  }
+
+  /** Finds the distinct values from one row on, and says whether they are worth a dictionary. */
+  boolean list(BufferedSegment rows, int first, int column, ColumnKind kind) {
+    if (kind != ColumnKind.SYMBOL && kind != ColumnKind.NUMBER) {
+      return false;
+    }
+    codes = new long[rows.size() - first];
+    int most = kind == ColumnKind.SYMBOL ? codes.length : codes.length / ROWS_PER_LISTED_NUMBER;
+    long[] all = rows.words(column);
+    for (int i = 0; i < codes.length && words.size() <= most; i++) {
+      long word = all[first + i];
+      codes[i] =
+          kind == ColumnKind.SYMBOL && Symbols.isHash(word)
+              ? codeOf(word, rows.text(first + i, column))
+              : codeOf(word);
+    }
+    return words.size() <= most;
+  }
+
+  private int codeOf(long word) {
+    int known = codesOfWords.putIfAbsent(word * (seed | 1), words.size());
+    return known >= 0 ? known : add(word, 0);
+  }
+
+  private int codeOf(long word, byte[] text) {
+    for (long hash = Hashes.of(seed, text, 0, text.length); ; hash++) {
+      int known = codesOfTexts.putIfAbsent(hash, words.size());
+      if (known < 0) {
+        texts = ByteArrays.grow(texts, textBytes + text.length);
+        System.arraycopy(text, 0, texts, textBytes, text.length);
+        textBytes += text.length;
+        return add(word, Spans.of(textBytes - text.length, text.length));
+      }
+      if (Spans.equal(texts, spans.getLong(known), text, Spans.of(0, text.length))) {
+        return known;
+      }
+    }
+  }
+
+  private int add(long word, long span) {
+    words.add(word);
+    spans.add(span);
+    return words.size() - 1;
+  }
+
+  /** Returns the code of each row. */
+  long[] write(BlockBuilder block) {
+    int[] order = IntStream.range(0, words.size()).toArray();
+    LongArrays.radixSortIndirect(order, words.elements(), false);
+    long[] sortedWords = new long[order.length];
+    long[] sortedSpans = new long[order.length];
+    int[] places = new int[order.length];
+    for (int place = 0; place < order.length; place++) {
+      sortedWords[place] = words.getLong(order[place]);
+      sortedSpans[place] = spans.getLong(order[place]);
+      places[order[place]] = place;
+    }
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = places[(int) codes[row]];
+    }
+    PackedLongs.write(block, sortedWords, 0, order.length);
+    PackedTexts.write(block, texts, sortedSpans, codesOfTexts.size());
+    writeGroups(block, order.length < FEWEST_INDEXED_VALUES ? 0 : codes.length);
+    return codes;
+  }
+
+  /** A counting sort by code, of each pair of a code and a group that has it. */
+  private void writeGroups(BlockBuilder block, int rows) {
+    long[] starts = new long[words.size() + 2];
+    int[] firstRows = new int[rows];
+    int[] groupsSeen = new int[words.size()];
+    int pairs = 0;
+    for (int row = 0; row < rows; row++) {
+      int code = (int) codes[row];
+      int seen = row / ColumnDictionary.GROUP_ROWS + 1;
+      int isFirst = groupsSeen[code] == seen ? 0 : 1;
+      groupsSeen[code] = seen;
+      starts[code + 2] += isFirst;
+      firstRows[pairs] = row;
+      pairs += isFirst;
+    }
+    for (int i = 1; i < starts.length; i++) {
+      starts[i] += starts[i - 1];
+    }
+    long[] groups = new long[pairs];
+    for (int i = 0; i < pairs; i++) {
+      int row = firstRows[i];
+      groups[(int) starts[(int) codes[row] + 1]++] = row / ColumnDictionary.GROUP_ROWS;
+    }
+    PackedLongs.write(block, starts, 0, rows == 0 ? 0 : words.size() + 1);
+    PackedLongs.write(block, groups, 0, pairs);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tallymark.storage.table;
+
+import dev.tallymark.storage.TableLimits;
+import dev.tallymark.storage.Workers;
+import dev.tallymark.storage.key.KeyIds;
+import dev.tallymark.storage.key.KeyProbe;
+import dev.tallymark.storage.key.NewKeys;
+import dev.tallymark.storage.row.BufferedSegment;
+import dev.tallymark.storage.row.Segments;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends rows to a table in three phases, each on several cores if there are enough rows: decoding
+ * by piece, indexing by partition of the keys, and filling the columns by piece.
+ */
+final class Appender {
+  private static final int PROBED_KEYS = 128;
+
+  /** Less than any row takes. It only guesses whether some bytes are worth several cores. */
+  private static final int LEAST_ROW_BYTES = 16;
+
+  /** The rows of one array of bytes. */
+  private static final class Piece {
+    final NewRows rows;
+    final NewKeys keys;
+    long firstPosition;
+    boolean hasHotKeys;
+
+    Piece(NewRows rows, NewKeys keys) {
+      this.rows = rows;
+      this.keys = keys;
+    }
+  }
+
+  private final RowTable table;
+  private final Segments segments;
+  private final Workers workers;
+  private final long seed;
+  private final TableLimits limits;
+  private final @Nullable KeyProbe[] probes;
+
+  Appender(RowTable table, Segments segments, Workers workers, long seed, TableLimits limits) {
+    this.table = table;
+    this.segments = segments;
+    this.workers = workers;
+    this.seed = seed;
+    this.limits = limits;
+    probes = new KeyProbe[workers.count()];
+  }
+
+  /** Returns the least and the greatest of their clocks. If decoding fails, nothing is appended. */
+  LongSummaryStatistics append(
+      List<byte[]> encoded, long bytes, Function<byte[], NewRows> decoder) {
+    Workers cores = bytes / LEAST_ROW_BYTES < limits.parallelRows() ? Workers.ALONE : workers;
+    var pieces = new Piece[encoded.size()];
+    cores.run(pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(encoded.get(i))));
+    var clocks = new LongSummaryStatistics();
+    for (Piece piece : pieces) {
+      piece.firstPosition = segments.head() + clocks.getCount();
+      for (int row = 0; row < piece.rows.size; row++) {
+        clocks.accept(piece.rows.words[table.clockColumn()][row]);
+      }
+    }
+    segments.extend((int) clocks.getCount());
+    int step = cores.count() == 1 ? KeyIds.PARTITIONS : 1;
+    cores.run(KeyIds.PARTITIONS / step, (i, worker) -> index(pieces, i, i + step, worker));
+    cores.run(pieces.length, (i, _) -> fill(pieces[i]));
+    for (Piece piece : pieces) {
+      indexHotRows(piece);
+    }
+    return clocks;
+  }
+
+  private Piece pieceOf(NewRows rows) {
+    return new Piece(
+        rows, new NewKeys(seed, rows.source, rows.words[table.keyColumn()], rows.size));
+  }
+
+  private void index(Piece[] pieces, int firstPartition, int endPartition, int worker) {
+    KeyProbe probe = probes[worker];
+    if (probe == null) {
+      probe = new KeyProbe(PROBED_KEYS);
+      probes[worker] = probe;
+    }
+    for (Piece piece : pieces) {
+      int from = piece.keys.startOf(firstPartition);
+      int to = piece.keys.startOf(endPartition);
+      probe.add(table.keys(), piece.keys, from, to, piece.firstPosition);
+    }
+  }
+
+  private void fill(Piece piece) {
+    NewRows rows = piece.rows;
+    long[] links = new long[rows.size];
+    for (int i = 0; i < rows.size; i++) {
+      int row = piece.keys.row(i);
+      long earlier = piece.keys.earlierState(i);
+      rows.words[table.keyColumn()][row] = piece.keys.id(i);
+      links[row] =
+          earlier == KeyIds.NO_ROWS ? 0 : piece.firstPosition + row - KeyIds.lastRow(earlier);
+      piece.hasHotKeys |= KeyIds.count(earlier) + 1 >= limits.hotKeyRows();
+    }
+    for (int done = 0; done < rows.size; ) {
+      var segment = (BufferedSegment) segments.at(piece.firstPosition + done);
+      int at = segments.rowOf(piece.firstPosition + done);
+      int count = Math.min(rows.size - done, segment.size() - at);
+      for (int column = 0; column < rows.words.length; column++) {
+        System.arraycopy(rows.words[column], done, segment.words(column), at, count);
+        int texts = Math.min(count, rows.texts[column].length - done);
+        if (texts > 0) {
+          System.arraycopy(rows.texts[column], done, segment.texts(column), at, texts);
+        }
+      }
+      System.arraycopy(links, done, segment.words(rows.words.length), at, count);
+      segment.filled(at, at + count, rows.textBytes * count / rows.size);
+      done += count;
+    }
+  }
+
+  /** A key that turns hot brings all its earlier rows with it. */
+  private void indexHotRows(Piece piece) {
+    for (int i = 0; piece.hasHotKeys && i < piece.keys.size(); i++) {
+      long position = piece.firstPosition + piece.keys.row(i);
+      int earlierRows = KeyIds.count(piece.keys.earlierState(i));
+      if (earlierRows == limits.hotKeyRows()) {
+        table.indexByClock(piece.keys.id(i), position);
+      } else if (earlierRows + 1 == limits.hotKeyRows()) {
+        for (; position >= segments.tail(); position = table.previous(position)) {
+          table.indexByClock(piece.keys.id(i), position);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tallymark.storage.table;
+
+import dev.tallymark.storage.block.Spans;
+import dev.tallymark.storage.row.Symbols;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** Rows on their way into a table. Their values are added in order, and then the row is ended. */
+public final class NewRows {
+  private static final int ARRAY_HEADER_BYTES = 16;
+
+  final byte[] source;
+
+  /** By column and row. The word of a key is its span in the source. */
+  final long[][] words;
+
+  /** By column and row, the texts of the symbols whose words are hashes. */
+  final byte[][][] texts;
+
+  int size;
+  long textBytes;
+
+  /** Keys and symbols are given as places in the source. */
+  public NewRows(byte[] source, int columns, int expectedRows) {
+    this.source = source;
+    words = new long[columns][];
+    texts = new byte[columns][][];
+    Arrays.setAll(words, _ -> new long[expectedRows + 1]);
+    Arrays.fill(texts, new byte[0][]);
+  }
+
+  public void number(int column, long value) {
+    words[column][size] = value;
+  }
+
+  public void key(int column, int from, int length) {
+    words[column][size] = Spans.of(from, length);
+  }
+
+  public void symbol(int column, int from, int length) {
+    long word = Symbols.wordOf(source, from, length);
+    words[column][size] = word;
+    if (Symbols.isHash(word)) {
+      keepText(column, from, length);
+    }
+  }
+
+  private void keepText(int column, int from, int length) {
+    if (size >= texts[column].length) {
+      texts[column] = Arrays.copyOf(texts[column], words[column].length);
+    }
+    if (size > 0
+        && texts[column][size - 1] instanceof byte[] last
+        && Arrays.equals(last, 0, last.length, source, from, from + length)) {
+      texts[column][size] = last;
+    } else {
+      texts[column][size] = Arrays.copyOfRange(source, from, from + length);
+      textBytes += ARRAY_HEADER_BYTES + length;
+    }
+  }
+
+  public LongStream words(int column) {
+    return Arrays.stream(words[column], 0, size);
+  }
+
+  public void endRow() {
+    if (++size == words[0].length) {
+      Arrays.setAll(words, column -> Arrays.copyOf(words[column], 2 * size));
+    }
+  }
+}
