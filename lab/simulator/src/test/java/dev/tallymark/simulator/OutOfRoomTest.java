@@ -5,7 +5,7 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeFiles;
-import dev.tallymark.node.Quotas;
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Meters;

@@ -114,11 +114,11 @@ final class ArrangementStore {
   /** Not while a checkpoint is under way, since a program in it may read the arrangement. */
   void retire(SharedArrangement arrangement) {
     LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
-    live.remove(arrangement.id);
+    live.remove(arrangement.id); arrangement.rows.close();
     account();
   }
 
-  /** Drops a few of the rows that are below their floors, and says whether there may be more. */
+  /** Drops a few of the rows that are below their floors, or merges files for a millisecond. Says whether there may be more. */
   boolean dropSome() {
     int left = SLICES_PER_STEP;
     for (SharedArrangement one : live.values()) {
@@ -128,8 +128,8 @@ final class ArrangementStore {
         left--;
       }
     }
-    account();
-    return left == 0;
+    boolean more = left == 0 || live.values().stream().anyMatch(one -> one.rows.compactSome());
+account(); return more;
   }
 
   /** While the heap is short, writes the largest buffers to files. */
@@ -249,12 +249,12 @@ final class ArrangementStore {
 
   /** Gives the memory back at once, and leaves the disk as it is. */
   void close() {
-    live.clear();
+    live.values().forEach(one -> one.rows.close()); live.clear();
     account();
   }
 
   private ArrangementContext newContext() {
-    return new ArrangementContext(place.files(), seed, limits);
+    return new ArrangementContext(place.files(), place.workers(), seed, limits);
   }
 
   private SharedArrangement add(long id, Arrangement rows, long floor) {
