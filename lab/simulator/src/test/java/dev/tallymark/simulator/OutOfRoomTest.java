@@ -5,9 +5,9 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeFiles;
-import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -93,18 +93,19 @@ class OutOfRoomTest {
     fleet.settle();
     assertThat(waiting.getFirst().orElseThrow().getFirst().depot()).isEqualTo("d001");
 
-    fleet.world.network().heal();
+    // Something else takes most of what is left.
+files.setCapacity(files.bytes() * 12 / 10); fleet.settle(); fleet.world.network().heal();
     fleet.world.run(600_000);
     assertAllAnswered(102 * DAY);
     assertThat(meters().waitsForRoom()).isFalse();
     assertThat(fleet.tally("t0").starts()).isOne();
   }
 
-  /** About 64 KiB that nothing can compress. One of the parcels is never seen again. */
+  /** At the hub d000, about 64 KiB. One of the parcels is never seen again. */
   private void scan(String depot, long at) {
     lost.add(parcel());
     fleet.scan(lost.getLast(), depot, at, "arrive");
-    fleet.scans(Stream.generate(this::parcel).limit(500).toList(), depot, at, "delivered");
+    fleet.scans(Stream.generate(this::parcel).limit(depot.equals("d000") ? 500 : 20).toList(), depot, at, "delivered");
     fleet.world.run(100);
   }
 

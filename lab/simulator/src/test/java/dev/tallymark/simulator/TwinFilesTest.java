@@ -5,10 +5,10 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeFiles;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.copy.Note;

@@ -256,7 +256,7 @@ final class Berth {
    * is kept only while it may be the last copy of something.
    */
   private void recoverFromDamage() {
-    if (store.files().isChecking()) {
+    if (store.files().isChecking() || repair.isFillingALack()) {
       return;
     }
     if (store.holdings().isPresent() && !store.isDamaged()) {
@@ -375,7 +375,7 @@ final class Berth {
 
   private void consider(String from, Note.Offer offer) {
     if (offer.summary().length > 0 && isWorthCopying(offer)) {
-      if (mayCopyThisTwin(from, offer) && repair.fillALackFrom(from)) {
+      if ((damaged || mayCopyThisTwin(from, offer)) && repair.fillALackFrom(from)) {
         LOG.info("copying {} from {}, beside the twin's own state", shard, from);
         search.restart();
       } else {

@@ -11,7 +11,8 @@ import java.util.OptionalLong;
  * @param work steps of the engine
  * @param bytesFromDepots of the values that one twin of each shard has taken, uncompressed
  * @param undefinedResults how often a functor had no value, at the depots too
- * @param waitsForRoom whether all of it waits for the slowest depot, since it has no room left
+ * @param waitsForRoom whether all of it waits, for the slowest depot or for the disk, since it has
+ *     no room left
  */
 public record Meters(
     long work,

@@ -15,17 +15,20 @@ public final class ArrangementMemory {
 
   private static final long HIGHEST_DISK_RESERVE_BYTES = 256 << 20;
 
-  private final LongSupplier budgetBytes;
+  private final long limitBytes;
+  private final LongSupplier leftByPrograms;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong storedBytes = new AtomicLong();
   private final @Nullable ArrangementMemory higher;
 
-  public ArrangementMemory(long budgetBytes) {
-    this(() -> budgetBytes, null);
+  public ArrangementMemory(long limitBytes) {
+    this(limitBytes, () -> limitBytes, null);
   }
 
-  ArrangementMemory(LongSupplier budgetBytes, @Nullable ArrangementMemory higher) {
-    this.budgetBytes = budgetBytes;
+  ArrangementMemory(
+      long limitBytes, LongSupplier leftByPrograms, @Nullable ArrangementMemory higher) {
+    this.limitBytes = limitBytes;
+    this.leftByPrograms = leftByPrograms;
     this.higher = higher;
   }
 
@@ -39,6 +42,10 @@ public final class ArrangementMemory {
     storedBytes.addAndGet(bytes);
   }
 
+  public long limitBytes() {
+    return limitBytes;
+  }
+
   public long storedBytes() {
     return storedBytes.get();
   }
@@ -50,7 +57,7 @@ public final class ArrangementMemory {
 
   /** Whether buffered rows must be written to files before their buffers are full. */
   public boolean isOverBudget() {
-    return usedWithHigher() > budgetBytes.getAsLong();
+    return usedWithHigher() > Math.min(limitBytes, leftByPrograms.getAsLong());
   }
 
   long usedWithHigher() {

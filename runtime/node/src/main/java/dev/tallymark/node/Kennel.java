@@ -193,7 +193,8 @@ public final class Kennel {
     long arrangementBudget = heapBytes / 100 * ARRANGEMENT_PERCENT + bonus;
     arrangementMemory =
         new ArrangementMemory(
-            () -> Math.min(arrangementBudget, jointBytes - bytesWithHigher()),
+            arrangementBudget,
+            () -> jointBytes - bytesWithHigher(),
             higher == null ? null : higher.arrangementMemory);
     lodging = new Lodging(spilled, maxBytes / 100 * SPILL_PERCENT);
   }

@@ -56,6 +56,7 @@ final class ArrangementStore {
   private ArrangementContext context;
   private KeyFilter earlyKeys = new KeyFilter(1);
   private long nextId;
+  private RowRoom leastRoomLogged = RowRoom.AMPLE;
   private boolean mayHaveOldRows = true;
   private long accountedBytes;
   private long accountedStoredBytes;
@@ -114,11 +115,15 @@ final class ArrangementStore {
   /** Not while a checkpoint is under way, since a program in it may read the arrangement. */
   void retire(SharedArrangement arrangement) {
     LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
-    live.remove(arrangement.id); arrangement.rows.close();
+    live.remove(arrangement.id);
+    arrangement.rows.close();
     account();
   }
 
-  /** Drops a few of the rows that are below their floors, or merges files for a millisecond. Says whether there may be more. */
+  /**
+   * Drops a few of the rows that are below their floors, or merges files for a millisecond. Says
+   * whether there may be more.
+   */
   boolean dropSome() {
     int left = SLICES_PER_STEP;
     for (SharedArrangement one : live.values()) {
@@ -129,7 +134,8 @@ final class ArrangementStore {
       }
     }
     boolean more = left == 0 || live.values().stream().anyMatch(one -> one.rows.compactSome());
-account(); return more;
+    account();
+    return more;
   }
 
   /** While the heap is short, writes the largest buffers to files. */
@@ -146,13 +152,27 @@ account(); return more;
     }
   }
 
+  /** Whether its arrangements are too many for the heap even after {@link #makeRoom}. */
+  boolean isOutOfMemory() {
+    return accountedBytes > memory.limitBytes();
+  }
+
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
   RowRoom room() {
     long buffered = live.values().stream().mapToLong(SharedArrangement::bufferedBytes).sum();
-    return RowRoom.of(
-        place.files().room() - buffered,
-        memory.storedBytes() + buffered,
-        memory.diskReserveBytes());
+    long free = place.files().room();
+    RowRoom room =
+        RowRoom.of(free - buffered, memory.storedBytes() + buffered, memory.diskReserveBytes());
+    if (room.compareTo(leastRoomLogged) > 0) {
+      LOG.warn(
+          "rows take {} MiB, and the disk has {} MiB free: depots are slowed ({})",
+          memory.storedBytes() >> 20,
+          free >> 20,
+          room);
+    }
+    leastRoomLogged =
+        room == RowRoom.AMPLE || room.compareTo(leastRoomLogged) > 0 ? room : leastRoomLogged;
+    return room;
   }
 
   /**
@@ -249,7 +269,8 @@ account(); return more;
 
   /** Gives the memory back at once, and leaves the disk as it is. */
   void close() {
-    live.values().forEach(one -> one.rows.close()); live.clear();
+    live.values().forEach(one -> one.rows.close());
+    live.clear();
     account();
   }
 

@@ -196,7 +196,8 @@ public final class Arrangements {
    */
   public void poll() {
     pollReaders();
-    store.makeRoom();
+    store.makeRoom(); if (store.isOutOfMemory()) {
+ requireNonNull(store.get(store.ids().last())).readers.forEach(reader -> reader.owner.stop("a node has no memory left for another arrangement; remove programs, or give it more heap")); }
   }
 
   private void pollReaders() {

@@ -11,8 +11,15 @@ enum RowRoom {
   CROWDED,
   /** Only the depots that are furthest behind go on. */
   RESERVED,
-  /** All wait, and leave the rest to checkpoints, answers and the higher lanes. */
+  /**
+   * They go only as far as the others have come. The rest is for checkpoints, answers and the
+   * higher lanes.
+   */
+  LAST,
+  /** All wait. */
   NONE;
+
+  private static final int LAST_PART = 8;
 
   /** Rows that take less than this many times what is free are not why the disk is full. */
   private static final int LEAST_STORED_RATIO = 4;
@@ -20,7 +27,7 @@ enum RowRoom {
   static RowRoom of(long freeBytes, long storedBytes, long reserveBytes) {
     long reserve = Math.min(reserveBytes, storedBytes / LEAST_STORED_RATIO);
     if (freeBytes < reserve) {
-      return NONE;
+      return freeBytes < reserve / LAST_PART ? NONE : LAST;
     }
     return freeBytes < 2 * reserve ? RESERVED : freeBytes < 3 * reserve ? CROWDED : AMPLE;
   }

@@ -98,9 +98,13 @@ public final class TwinStore {
     return files;
   }
 
-  /** Those that the present checkpoint names. */
+  /** Those that the present checkpoint names. One that this build cannot read may name any. */
   public Set<StoredFile> savedFiles() {
-    return new LinkedHashSet<>(SavedFiles.read(disk, filesKey));
+    try {
+      return new LinkedHashSet<>(SavedFiles.read(disk, filesKey));
+    } catch (In.Malformed _) {
+      return new LinkedHashSet<>(files.folder().list());
+    }
   }
 
   /** To be written in one batch with the checkpoint that has these files, which must be durable. */

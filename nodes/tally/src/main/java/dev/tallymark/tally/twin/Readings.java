@@ -22,7 +22,8 @@ public final class Readings {
   /** Empty if the program is unknown here. */
   public Optional<Meters> meters(long program) {
     boolean waitsForRoom =
-        evaluations.get(program).filter(one -> !budgets.holdups(one).isEmpty()).isPresent();
+        evaluations.get(program).filter(one -> !budgets.holdups(one).isEmpty()).isPresent()
+            || frontier.streamsWithoutRoom(program).findAny().isPresent();
     return program > evaluations.version()
         ? Optional.empty()
         : Optional.of(
