@@ -91,7 +91,8 @@ class CopyTest {
   @Test
   void aCopyThatHasTakenLongOutlastsALongerSilence() {
     var fleet = new ScriptedFleet(1, 2, 1);
-    fleet.deploy("missing", ScriptedFleet.unarrangedMissing()); for (int batch = 0; batch < 20; batch++) {
+    fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
+    for (int batch = 0; batch < 20; batch++) {
       fleet.scans(IntStream.range(0, 10).mapToObj(_ -> noise(fleet)).toList(), "d000", 1, "arrive");
     }
     fleet.world.run(SAVED);

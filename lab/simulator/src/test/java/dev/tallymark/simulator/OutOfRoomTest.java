@@ -94,7 +94,9 @@ class OutOfRoomTest {
     assertThat(waiting.getFirst().orElseThrow().getFirst().depot()).isEqualTo("d001");
 
     // Something else takes most of what is left.
-files.setCapacity(files.bytes() * 12 / 10); fleet.settle(); fleet.world.network().heal();
+    files.setCapacity(files.bytes() * 12 / 10);
+    fleet.settle();
+    fleet.world.network().heal();
     fleet.world.run(600_000);
     assertAllAnswered(102 * DAY);
     assertThat(meters().waitsForRoom()).isFalse();
@@ -105,7 +107,11 @@ files.setCapacity(files.bytes() * 12 / 10); fleet.settle(); fleet.world.network(
   private void scan(String depot, long at) {
     lost.add(parcel());
     fleet.scan(lost.getLast(), depot, at, "arrive");
-    fleet.scans(Stream.generate(this::parcel).limit(depot.equals("d000") ? 500 : 20).toList(), depot, at, "delivered");
+    fleet.scans(
+        Stream.generate(this::parcel).limit(depot.equals("d000") ? 500 : 20).toList(),
+        depot,
+        at,
+        "delivered");
     fleet.world.run(100);
   }
 

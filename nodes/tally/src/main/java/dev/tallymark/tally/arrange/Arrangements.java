@@ -19,9 +19,9 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import dev.tallymark.storage.StoredFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +54,6 @@ public final class Arrangements {
 
   /** Most polls take a few microseconds. */
   private static final int POLLS_A_TASK = 32;
-
 
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
@@ -196,8 +195,15 @@ public final class Arrangements {
    */
   public void poll() {
     pollReaders();
-    store.makeRoom(); if (store.isOutOfMemory()) {
- requireNonNull(store.get(store.ids().last())).readers.forEach(reader -> reader.owner.stop("a node has no memory left for another arrangement; remove programs, or give it more heap")); }
+    store.makeRoom();
+    if (store.isOutOfMemory()) {
+      requireNonNull(store.get(store.ids().last()))
+          .readers
+          .forEach(
+              reader ->
+                  reader.owner.stop(
+                      "a node has no memory left for another arrangement; remove programs, or give it more heap"));
+    }
   }
 
   private void pollReaders() {
