@@ -78,13 +78,13 @@ class OutOfRoomTest {
 
   @Test
   void theLastRoomIsKeptForTheDepotThatIsBehind() {
-    files.setCapacity(DISK_BYTES);
+    files.setCapacity(5 * DISK_BYTES);
     fleet.close(1, "d000", "d001");
     fleet.settle();
     fleet.world.network().isolate(ScriptedFleet.site("d001"));
     for (int day = 1; day <= 100; day++) {
-      scan("d000", day * DAY);
-      scan("d001", day * DAY);
+      scan("d000", day * DAY, 8_000, 8);
+      scan("d001", day * DAY, 800, 8);
       fleet.close(day * DAY, "d000", "d001");
     }
     assertThat(meters().waitsForRoom()).isTrue();
@@ -103,20 +103,21 @@ class OutOfRoomTest {
     assertThat(fleet.tally("t0").starts()).isOne();
   }
 
-  /** At the hub d000, about 64 KiB. One of the parcels is never seen again. */
   private void scan(String depot, long at) {
-    lost.add(parcel());
+    scan(depot, at, 500, 64);
+  }
+
+  /** One more parcel is never seen again. */
+  private void scan(String depot, long at, int parcels, int nameBytes) {
+    lost.add(parcel(nameBytes));
     fleet.scan(lost.getLast(), depot, at, "arrive");
     fleet.scans(
-        Stream.generate(this::parcel).limit(depot.equals("d000") ? 500 : 20).toList(),
-        depot,
-        at,
-        "delivered");
+        Stream.generate(() -> parcel(nameBytes)).limit(parcels).toList(), depot, at, "delivered");
     fleet.world.run(100);
   }
 
-  private String parcel() {
-    byte[] name = new byte[64];
+  private String parcel(int bytes) {
+    byte[] name = new byte[bytes];
     random.nextBytes(name);
     return HexFormat.of().formatHex(name);
   }

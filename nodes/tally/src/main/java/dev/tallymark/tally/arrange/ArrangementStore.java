@@ -47,6 +47,7 @@ final class ArrangementStore {
   private final RowPlace place;
   private final ArrangementMemory memory;
   private final ArrangementLimits limits;
+  private final RowRoom.Gauge gauge = new RowRoom.Gauge();
   private final TreeMap<Long, SharedArrangement> live = new TreeMap<>();
 
   /** While a checkpoint is under way, the floors as they were when it began. */
@@ -56,7 +57,7 @@ final class ArrangementStore {
   private ArrangementContext context;
   private KeyFilter earlyKeys = new KeyFilter(1);
   private long nextId;
-  private RowRoom leastRoomLogged = RowRoom.AMPLE;
+
   private boolean mayHaveOldRows = true;
   private long accountedBytes;
   private long accountedStoredBytes;
@@ -160,19 +161,10 @@ final class ArrangementStore {
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
   RowRoom room() {
     long buffered = live.values().stream().mapToLong(SharedArrangement::bufferedBytes).sum();
-    long free = place.files().room();
-    RowRoom room =
-        RowRoom.of(free - buffered, memory.storedBytes() + buffered, memory.diskReserveBytes());
-    if (room.compareTo(leastRoomLogged) > 0) {
-      LOG.warn(
-          "rows take {} MiB, and the disk has {} MiB free: depots are slowed ({})",
-          memory.storedBytes() >> 20,
-          free >> 20,
-          room);
-    }
-    leastRoomLogged =
-        room == RowRoom.AMPLE || room.compareTo(leastRoomLogged) > 0 ? room : leastRoomLogged;
-    return room;
+    return gauge.read(
+        place.files().room() - buffered,
+        memory.storedBytes() + buffered,
+        memory.diskReserveBytes());
   }
 
   /**

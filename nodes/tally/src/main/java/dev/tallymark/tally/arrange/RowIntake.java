@@ -311,7 +311,7 @@ public final class RowIntake {
       Collection<String> depots, Predicate<String> isHeard, long nowMillis) {
     var stops = new TreeMap<Long, Long>();
     RowRoom room = isEmpty() ? RowRoom.AMPLE : store.room();
-    boolean isFull = room == RowRoom.RESERVED || room == RowRoom.LAST;
+    boolean isFull = room == RowRoom.RESERVED;
     withoutRoom.clear();
     if (room == RowRoom.NONE) {
       withoutRoom.addAll(store.all());
@@ -341,24 +341,7 @@ public final class RowIntake {
         }
       }
     }
-    for (SharedArrangement one : store.all()) {
-      if (room == RowRoom.LAST) {
-        one.ceiling = OptionalLong.of(one.ceiling.orElseGet(() -> ceilingOf(one, depots)));
-        withoutRoom.add(one);
-        stops.merge(one.id, one.ceiling.getAsLong(), Math::min);
-      } else if (room != RowRoom.NONE) {
-        one.ceiling = OptionalLong.empty();
-      }
-    }
     return stops;
-  }
-
-  /** After a long wait, all go a window further, so that the rows of the wait can leave. */
-  private long ceilingOf(SharedArrangement one, Collection<String> depots) {
-    long fastest = depots.stream().mapToLong(depot -> paceOf(depot, one)).max().orElse(Time.NEVER);
-    long front = Math.min(fastest, one.rows.greatestClock());
-    long lag = Math.max(0, Saturating.subtract(front, slowestOf(one, depots.stream())));
-    return Saturating.add(front, Math.min(lag, Saturating.add(one.windowMillis, 1)));
   }
 
   private long slowestOf(SharedArrangement one, Stream<String> depots) {

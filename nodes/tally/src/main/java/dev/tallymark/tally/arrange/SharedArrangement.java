@@ -10,7 +10,6 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.storage.Manifest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One arrangement of a twin, with its readers, and how far it reaches. */
@@ -49,9 +48,6 @@ final class SharedArrangement {
 
   /** Once it has been full, all depots keep in step for as long as the slowest is coming closer. */
   long inStepUntil = Long.MIN_VALUE;
-
-  /** While the disk is down to its last room, the close at which all depots stop. */
-  OptionalLong ceiling = OptionalLong.empty();
 
   private long slowestClose;
   private long heapWhenFlushed;
