@@ -387,9 +387,12 @@ class Judge:
                 in_force = [earlier for earlier in listed[:number] if earlier["cause"] != "new_table" and time_or(earlier["from"], -inf) <= begins] or listed[:1]
                 times = {table.after for relation in model.SHAPES[model.identify(version["source"])[0]].tables for table in self.history.tables[relation]}
                 times |= {earlier["from"] for earlier in in_force}  # a version that has yet to begin is made anew
-                # A text that replaces the first by its start is listed under each earlier table too.
-                in_force = in_force[-1:] + [later for later in listed[number:] if later["cause"] != "new_table" and later["made_at"] == version["made_at"]
-                                            and time_or(later["from"], -inf) <= time_or(program.deploy["reply"]["start"], -inf)]
+                # A text that replaces the first by its start is listed under each earlier table too, and the first under none.
+                start = time_or(program.deploy["reply"]["start"], -inf)
+                by_start = [other for other in listed if other["cause"] == "replaced" and time_or(other["from"], -inf) <= start]
+                in_force += [other for other in by_start if other["version"] < version["version"] and begins <= time_or(other["from"], -inf)]
+                in_force = [max(in_force, key=lambda other: other["version"])]
+                in_force += [other for other in by_start if other["version"] > version["version"] and other["made_at"] == version["made_at"]]
                 self.expect(begins in times and any(version["source"] == other["source"] for other in in_force), "V5", "a version for a new table has other rules, or no table begins then", *told)
             elif number:
                 self.expect(any(self.may_have_acted(call) and call["start"] in (None, begins) and call.get("source", source) == version["source"] for _, call in changes),

@@ -6,7 +6,7 @@ import unittest
 sys.dont_write_bytecode = True
 
 import model
-from history import History
+from history import History, time_or
 from judge import Judge, Verdict
 
 SHAPE, END = "wait_from_a_table", 60000
@@ -20,14 +20,18 @@ def tariff(number, wait):
     return [["R0", wait // 8]] + [[f"X{pad}", wait // 8] for pad in range(number)]
 
 
-def findings(waits, start, seen, answers, gives_up_at=None, is_question=False):
-    """One parcel is last seen at `seen`. `waits` has each table's time, wait and dividing clock, and `answers` each answer's version and need."""
+def findings(waits, start, seen, answers, gives_up_at=None, is_question=False, later=()):
+    """One parcel is last seen at `seen`. `waits` has each table's time, wait and dividing clock, and `answers` each answer's version and need.
+
+    `later` has the time, cause and clock of each version of a second text, which replaces the first at its start."""
     source, replacement = model.source(SHAPE, "out", 1), model.source(SHAPE, "out", 2)
     changes = sorted([(after, "new_table", clock) for after, _, clock in waits[1:]] + [(gives_up_at, "replaced", None)] * (gives_up_at is not None))
-    changes = [(None, "deployed", None)] + changes
-    versions = [{"version": number, "cause": cause, "from": after, "through": through, "made_at": 0, "source": replacement if cause == "replaced" else source,
+    changes = [(None, "deployed", None)] + (list(later) or changes)
+    ends = [max(time_or(after, -END), min(time for time, *_ in changes[place:])) for place, (after, *_) in enumerate(changes[:-1], 1)] + [None]
+    versions = [{"version": number, "cause": cause, "from": after, "through": through, "made_at": number,
+                 "source": replacement if cause == "replaced" or (later and number > 1) else source,
                  "divided_at": {} if clock is None else {"out": clock}, "tables": {"tariff": 1 + sum(time <= (after or 0) for time, *_ in waits[1:])}}
-                for number, ((after, cause, clock), through) in enumerate(zip(changes, [after for after, *_ in changes[1:]] + [None]), 1)]
+                for number, ((after, cause, clock), through) in enumerate(zip(changes, ends), 1)]
     given = [{"row": {"parcel": "P", "depot": "d000", "at": seen}, "version": version, "final": True, "t": 9,
               "seal": {"id": "s", "needs": [{"stream": "scan", "through": need, "depots": model.ALL}]}} for version, need in answers]
     entries = [
@@ -43,7 +47,7 @@ def findings(waits, start, seen, answers, gives_up_at=None, is_question=False):
     else:
         entries += [
             {"kind": "deploy", "program": "p", "source": source, "query": {}, "reply": {"start": start}},
-            {"kind": "replace", "program": "p", "status": 0, "source": replacement, "gives_up": True},
+            {"kind": "replace", "program": "p", "status": 0, "source": replacement, "start": None, "gives_up": not later},
             {"kind": "versions", "program": "p", "reply": {"versions": versions}},
             {"kind": "connect", "connection": 1, "program": "p", "subscriber": "s", "role": "last", "node": "t0", "cursor": None},
             *({"kind": "answer", "connection": 1, **answer} for answer in given),
@@ -52,6 +56,8 @@ def findings(waits, start, seen, answers, gives_up_at=None, is_question=False):
     judge = Judge(history, verdict)
     judge.questions()
     for program in history.programs.values():
+        if later:
+            judge.list_of_versions(program, program.listings[-1], ())
         judge.divisions(program)
         judge.answers(program)
         judge.subscribers(program)
@@ -72,6 +78,35 @@ class ReplacedAtItsStart(unittest.TestCase):
 
     def test_a_later_replacement_gives_the_first_versions_rows_up(self):
         self.assertEqual([], findings(self.WAITS, 20000, 21000, [], gives_up_at=24000))
+
+
+class BeginsAsIfDeployed(unittest.TestCase):
+    """A text that replaces the first at its start is divided where the tables before that divide it."""
+    LONGER = [(None, 800, None), (19000, 8000, None)]
+
+    def test_it_shows_the_clock_of_the_last_table(self):
+        later = [(20000, "replaced", 18200)]
+        self.assertEqual([], findings(self.LONGER, 20000, 18201, [(2, 26201)], later=later))
+        self.assertEqual([LOST], findings(self.LONGER, 20000, 18201, [], later=later))
+        self.assertEqual([], findings(self.LONGER, 20000, 18200, [], later=later))
+        self.assertNotEqual([], findings(self.LONGER, 20000, 18200, [(2, 26200)], later=later))
+
+    def test_a_row_that_was_final_before_the_start_does_not_refute_that_clock(self):
+        self.assertEqual([], findings([(None, 8000, None), (5000, 800, None)], 20000, 10000, [], later=[(20000, "replaced", 4200)]))
+
+    def test_any_other_clock_is_caught(self):
+        for clock in (18199, 18201):
+            self.assertEqual(["a change is not divided at the earliest clock that is valid"],
+                             findings(self.LONGER, 20000, 1000, [], later=[(20000, "replaced", clock)]))
+
+    def test_a_table_that_is_put_later_and_begins_earlier_has_its_rules(self):
+        later = [(20000, "replaced", None), (19000, "new_table", 18200)]
+        self.assertEqual([], findings(self.LONGER, 20000, 18201, [(3, 26201)], later=later))
+        self.assertEqual([LOST], findings(self.LONGER, 20000, 18201, [], later=later))
+
+    def test_but_not_if_the_first_text_was_in_force_then(self):
+        self.assertIn("a version for a new table has other rules, or no table begins then",
+                      findings(self.LONGER, 10000, 1000, [], later=[(20000, "replaced", 19200), (19000, "new_table", 18200)]))
 
 
 class StartAfterTwoTables(unittest.TestCase):
