@@ -12,6 +12,7 @@ import java.util.Map;
  * @param endsAt when the next version begins
  * @param givenUpAt it gives nothing that is final later, because of a {@code handover=false}
  * @param factlessUntil the same for the derivations that have neither fact nor tick
+ * @param kept by output
  */
 public record Tenure(
     long after,
@@ -19,17 +20,38 @@ public record Tenure(
     long givenUpAt,
     long factlessUntil,
     Map<String, Long> lowerClocks,
-    Map<String, Long> upperClocks) {
+    Map<String, Long> upperClocks,
+    Map<String, Kept> kept) {
+
+  /**
+   * What a version keeps because the next would pass it over.
+   *
+   * @param lastTick it gives the ticks up to this one
+   * @param lastDeadline it may give derivations with no fact that are final by then
+   */
+  public record Kept(long lastTick, long lastDeadline) {
+    static final Kept NOTHING = new Kept(Event.NEVER, Event.NEVER);
+  }
 
   /**
    * The beginning of a version.
    *
    * @param dividedAt the clock that divides each output. One that is absent is not divided
    * @param factlessUntil how long the version before it goes on giving derivations with no fact
+   * @param kept what else that version keeps
    */
   public record Change(
-      long at, Map<String, Long> dividedAt, long factlessUntil, boolean givesUpEarlier) {
+      long at,
+      Map<String, Long> dividedAt,
+      long factlessUntil,
+      boolean givesUpEarlier,
+      Map<String, Kept> kept) {
     public static final Change FIRST = new Change(Event.NEVER, Map.of(), Event.NEVER, false);
+
+    public Change(
+        long at, Map<String, Long> dividedAt, long factlessUntil, boolean givesUpEarlier) {
+      this(at, dividedAt, factlessUntil, givesUpEarlier, Map.of());
+    }
   }
 
   /** One for each change, which are in the order of their times. */
@@ -40,7 +62,14 @@ public record Tenure(
     for (Change own : changes.reversed()) {
       long after = Math.max(own.at, start);
       tenures.addFirst(
-          new Tenure(after, next.at, givenUpAt, next.factlessUntil, own.dividedAt, next.dividedAt));
+          new Tenure(
+              after,
+              next.at,
+              givenUpAt,
+              next.factlessUntil,
+              own.dividedAt,
+              next.dividedAt,
+              next.kept));
       givenUpAt = own.givesUpEarlier ? own.at : givenUpAt;
       next = own;
     }
@@ -55,7 +84,8 @@ public record Tenure(
   public Stretch stretchOf(String output) {
     return new Stretch(
         lowerClocks.getOrDefault(output, Event.NEVER),
-        upperClocks.getOrDefault(output, Event.FOR_EVER));
+        upperClocks.getOrDefault(output, Event.FOR_EVER),
+        kept.getOrDefault(output, Kept.NOTHING).lastTick);
   }
 
   /** Only then does it give the rows that follow from its tables alone. */
@@ -93,13 +123,14 @@ public record Tenure(
         && derivation.finalTime().isSurelyWithin(after, through);
   }
 
-  public boolean mayGive(Derivation derivation) {
+  public boolean mayGive(String output, Derivation derivation) {
     FinalTime time = derivation.finalTime();
     if (derivation.place() != Derivation.Place.OUTSIDE && time.mayBeWithin(after, givenUpAt)) {
       return true;
     }
+    long until = Math.max(factlessUntil, kept.getOrDefault(output, Kept.NOTHING).lastDeadline);
     return !derivation.surelyHasAFact()
-        && (time.mayBeWithin(after, Math.min(givenUpAt, factlessUntil))
+        && (time.mayBeWithin(after, Math.min(givenUpAt, until))
             || (time.earliest() == Event.NEVER && isEverInForce()));
   }
 }

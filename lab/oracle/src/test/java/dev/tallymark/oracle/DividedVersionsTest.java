@@ -176,7 +176,9 @@ class DividedVersionsTest {
           .noneMatch(way -> tenure.owes(output, way, bounded, Event.FOR_EVER));
     } else if (ways.stream().allMatch(way -> way.finalTime().earliest() != Event.NEVER)) {
       // A row from tables alone is in every plan, and a tally node holds it back.
-      assertThat(ways).as("%s is given by %s", row, tenure).anyMatch(tenure::mayGive);
+      assertThat(ways)
+          .as("%s is given by %s", row, tenure)
+          .anyMatch(way -> tenure.mayGive(output, way));
       if (ways.stream().allMatch(way -> way.finalTime().earliest() > tenure.endsAt())) {
         decidedAfterTheEnd.incrementAndGet();
       }

@@ -4,27 +4,34 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 
 /** Versions of a program, as the analyzer divides and plans them, and as engines run them. */
@@ -32,6 +39,7 @@ final class VersionChain {
   private record Version(Case subject, long from, ClockBounds bounds, Division division) {}
 
   private final List<Version> versions = new ArrayList<>();
+  private final Map<String, List<List<Object>>> laterTables = new HashMap<>();
   private final Layout.Fleet layout;
   private final Schema schema;
 
@@ -46,7 +54,8 @@ final class VersionChain {
     ClockBounds bounds = boundsOf(next);
     Division division =
         handsOver
-            ? Division.between(old.bounds, old.division, bounds, at, next.since())
+            ? Division.between(
+                old.bounds, old.division, bounds, tableChange(old.subject, next), at, next.since())
             : Division.givingUp(at);
     versions.add(new Version(next, at, bounds, division));
   }
@@ -63,7 +72,8 @@ final class VersionChain {
                     one.from,
                     one.division.clocks(),
                     Math.max(one.from, one.division.factlessUntil()),
-                    one.division.givesUpEarlier()))
+                    one.division.givesUpEarlier(),
+                    keptAt(one.division)))
         .toList();
   }
 
@@ -94,7 +104,7 @@ final class VersionChain {
     var subject =
         new Case(
             whole.schema(),
-            whole.statics(),
+            withLaterTables(whole),
             whole.depots(),
             whole.program(),
             compiled.lookBack().earliest(),
@@ -114,6 +124,56 @@ final class VersionChain {
     }
     runner.settle();
     return kept;
+  }
+
+  private static Map<String, Tenure.Kept> keptAt(Division division) {
+    var kept = new HashMap<String, Tenure.Kept>();
+    division
+        .passedOver()
+        .forEach(
+            (output, one) -> kept.put(output, new Tenure.Kept(one.lastTick(), one.lastDeadline())));
+    return kept;
+  }
+
+  private TableChange tableChange(Case old, Case next) {
+    var names = new TreeSet<String>();
+    next.statics()
+        .forEach(
+            (relation, rows) -> {
+              if (!rows.equals(old.statics().get(relation))) {
+                String name = RunScope.tableName(relation, versions.size());
+                names.add(name);
+                laterTables.put(name, rows);
+              }
+            });
+    return new TableChange(List.copyOf(names), probe -> latestAnswer(probe, old));
+  }
+
+  private long latestAnswer(Program probe, Case old) {
+    Plan plan =
+        QuestionPlan.ofProbe(probe, layout, StartPoint.BEGINNING, Time.NEVER)
+            .orElseThrow()
+            .compiled()
+            .plan();
+    var tables =
+        new Case(old.schema(), withLaterTables(old), old.depots(), old.program(), 0, List.of());
+    var latest = new LongAccumulator(Math::max, Time.NEVER);
+    Runner runner =
+        new Fleet(
+            tables,
+            plan,
+            layout.shards(),
+            new SplittableRandom(0),
+            answer -> latest.accumulate((Long) answer.row().values().getFirst()));
+    runner.announce();
+    runner.settle();
+    return latest.get();
+  }
+
+  private Map<String, List<List<Object>>> withLaterTables(Case subject) {
+    var tables = new HashMap<>(subject.statics());
+    tables.putAll(laterTables);
+    return tables;
   }
 
   private ClockBounds boundsOf(Case subject) {

@@ -130,7 +130,7 @@ final class Cluster {
    */
   boolean readsWrittenOffFacts(long origin, long since) {
     return depots.values().stream()
-        .filter(depot -> isWrittenOff(depot.name()) && since <= depot.latestClose())
+        .filter(depot -> isWrittenOff(depot.name()) && since <= lastPossibleClose(depot))
         .anyMatch(
             depot ->
                 fleets().headMap(origin).values().stream()
@@ -138,6 +138,15 @@ final class Cluster {
                         earlier ->
                             earlier.sites().get(depot.name()) instanceof Site site
                                 && site.status().writeOff().filter(WriteOff::holds).isPresent()));
+  }
+
+  /** Once every tally disk was lost too, the fleet can only bound how far the site had closed. */
+  private long lastPossibleClose(DepotRecord depot) {
+    WriteOff writeOff =
+        requireNonNull(newestFleet().sites().get(depot.name())).status().writeOff().orElseThrow();
+    return writeOff.unknownPast().isPresent() && copies().wasAnyLostBeforeWriteOff()
+        ? Math.max(depot.latestClose(), writeOff.lostThrough())
+        : depot.latestClose();
   }
 
   World world() {

@@ -154,16 +154,18 @@ final class SiteLoss {
 
   /** With the precautions of the HTTP interface. */
   private void writeOff(Node.AtTally node, Consumer<Boolean> done) {
+    Consumer<Catalog.Outcome> judge =
+        outcome -> {
+          Violation.check(outcome != Catalog.Outcome.REFUSED, "a good change is not refused");
+          done.accept(outcome != Catalog.Outcome.UNKNOWN);
+        };
     Runnable propose =
         () ->
-            node.catalog()
-                .propose(
+            node.tally()
+                .replacements()
+                .findUnknownPast(
                     new Change.WriteOffSite(depot.name(), "fire", "admin"),
-                    outcome -> {
-                      Violation.check(
-                          outcome != Catalog.Outcome.REFUSED, "a good change is not refused");
-                      done.accept(outcome != Catalog.Outcome.UNKNOWN);
-                    });
+                    change -> node.catalog().propose(change, judge));
     Runnable callTheRoll =
         () ->
             node.tally()

@@ -186,7 +186,8 @@ final class VersionModels {
         lower.put(output, time);
         upper.putIfAbsent(output, leastValidClock(output, end, old, next));
       }
-      var tenure = new Tenure(Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper);
+      var tenure =
+          new Tenure(Math.max(time, start()), end, Time.FOR_EVER, end, lower, upper, Map.of());
       new VersionShare(version, old, tenure)
           .owed()
           .forEach(
@@ -237,8 +238,14 @@ final class VersionModels {
 
   private static Tenure.Change changeOf(ProgramVersion version) {
     long factlessUntil = Math.max(version.from(), version.division().factlessUntil());
+    var kept = new HashMap<String, Tenure.Kept>();
+    version
+        .division()
+        .passedOver()
+        .forEach(
+            (output, one) -> kept.put(output, new Tenure.Kept(one.lastTick(), one.lastDeadline())));
     return new Tenure.Change(
-        version.from(), version.dividedAt(), factlessUntil, version.givesUpEarlier());
+        version.from(), version.dividedAt(), factlessUntil, version.givesUpEarlier(), kept);
   }
 
   private long start() {

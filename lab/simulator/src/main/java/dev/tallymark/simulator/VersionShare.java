@@ -51,7 +51,8 @@ record VersionShare(ProgramVersion version, ProgramModel model, Tenure tenure) {
     return tenure.after() < tenure.givenUpAt()
         && model.coveredBy(tenure.givenUpAt()).contains(row)
         && isFinalAfterItBegan(row, tenure.givenUpAt())
-        && (!tenure.isDivided() || ways(model.derivations(), row).anyMatch(tenure::mayGive));
+        && (!tenure.isDivided()
+            || ways(model.derivations(), row).anyMatch(way -> tenure.mayGive(row.relation(), way)));
   }
 
   private boolean owesWhicheverWay(Row row, long through) {

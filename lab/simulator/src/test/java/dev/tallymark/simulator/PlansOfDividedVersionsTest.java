@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.Stretch;
+import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -182,7 +183,7 @@ class PlansOfDividedVersionsTest {
   }
 
   private static Division between(String old, Division before, String next, long at) {
-    return Division.between(bounds(old), before, bounds(next), at, Time.NEVER);
+    return Division.between(bounds(old), before, bounds(next), TableChange.NONE, at, Time.NEVER);
   }
 
   private static ClockBounds bounds(String text) {

@@ -42,7 +42,8 @@ record Reviser(ScriptedFleet fleet, String node) {
 
   Deployment deploy(String name, String source, StartPoint start) {
     CompiledProgram compiled =
-        CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source(name, source), start)
+        CompiledProgram.compile(
+                fleet.genesis().atRevision(0).schema(), 1, new Source(name, source), start)
             .orElseThrow();
     Change.AddProgram add = new Change.AddProgram(name, source, 0, true).with(compiled);
     fleet.tally(node).call(tally -> tally.add(fleet.catalogOf(node), add, _ -> {}));

@@ -216,7 +216,6 @@ class StartAfterTableTest {
 
   /** An earlier build's plan has the table at the start, and none from before it. */
   @Test
-  @KnownBug("the rows of an earlier build's plan")
   void theyComeToAProgramThatAnEarlierBuildPlanned() {
     var tables = startAfterAShorterTable().startPoint().scope().tables();
     var scope = new RunScope(Time.FOR_EVER, tables, List.of(), new TreeMap<>());

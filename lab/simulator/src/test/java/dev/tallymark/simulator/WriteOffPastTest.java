@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class WriteOffPastTest {
   private static final long HOUR = ScriptedFleet.HOUR;
   private static final List<String> TALLIES = List.of("t0", "t1", "t2");
-  private static final String COUNT =
+  static final String COUNT =
       """
       .decl hour(hour: time)
       hour(w) :- scan{at: t}, w = bucket(t, 1h).

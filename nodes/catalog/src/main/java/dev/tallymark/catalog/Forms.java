@@ -22,6 +22,7 @@ import dev.tallymark.node.fleet.SitePause;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
+import dev.tallymark.node.fleet.UnknownPast;
 import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
@@ -154,7 +155,13 @@ final class Forms {
               .text(c.sponsor())
               .list(c.endedStreams(), (stream, o) -> o.natural(stream));
       case Change.Admit c -> out.octet(73).text(c.depot()).signed(c.joinedAt()).text(c.sponsor());
-      case Change.WriteOffSite c -> out.octet(74).text(c.depot()).text(c.reason()).text(c.by());
+      case Change.WriteOffSite c -> {
+        out.octet(c.unknownPast().isEmpty() ? 74 : 174)
+            .text(c.depot())
+            .text(c.reason())
+            .text(c.by());
+        c.unknownPast().ifPresent(past -> past.write(out));
+      }
       case Change.ChooseTwin(long round, WriteOff.Choice choice, var survived) -> {
         choice
             .lane()
@@ -207,6 +214,9 @@ final class Forms {
       case 72 -> new Change.CloseAhead(in.text(), ClosedAhead.read(in));
       case 73 -> new Change.Admit(in.text(), in.signed(), in.text());
       case 74 -> new Change.WriteOffSite(in.text(), in.text(), in.text());
+      case 174 ->
+          new Change.WriteOffSite(
+              in.text(), in.text(), in.text(), Optional.of(UnknownPast.read(in)));
       case 75 ->
           new Change.ChooseTwin(
               in.natural(),

@@ -57,8 +57,16 @@ final class ProgramRestarts {
     }
   }
 
-  /** For a program whose plan this node cannot run, and whose first facts have expired. */
+  /** For a program whose plan this node cannot run, and that cannot just start again. */
   void replan(Deployment program) {
+    if (program.lacksEarlierTables()
+        && catalog.current().programs().get(program.name()) instanceof Deployment whole) {
+      attempt(
+          program,
+          (progress, done) -> replacements.addEarlierTables(whole, progress, done),
+          () -> {});
+      return;
+    }
 
     attempt(
         program,

@@ -28,7 +28,9 @@ final class Replanner {
   /** Under way, done, or refused. */
   private final Set<Long> proposed = new HashSet<>();
 
-  /** Those whose first facts have expired. They may still go on from their last progress. */
+  /**
+   * Those that lack first facts or earlier tables. They may still go on from their last progress.
+   */
   private final Set<Long> refused = new HashSet<>();
 
   private int underWay;
@@ -44,6 +46,13 @@ final class Replanner {
   void follow(Map<Long, CompiledProgram> replacements) {
     proposed.retainAll(replacements.keySet());
     refused.retainAll(proposed);
+    if (!replacements.isEmpty()) {
+      catalog
+          .current()
+          .restartable()
+          .filter(run -> replacements.containsKey(run.id()) && run.lacksEarlierTables())
+          .forEach(run -> restartSoon(run.id()));
+    }
     waiting.clear();
     waiting.putAll(replacements);
     waiting.keySet().removeAll(proposed);
@@ -67,13 +76,18 @@ final class Replanner {
             clock.after(RETRY_MILLIS, () -> propose(change));
           } else {
             if (outcome == Catalog.Outcome.REFUSED && proposed.contains(change.id())) {
-              refused.add(change.id());
-              retry.within(RETRY_MILLIS);
+              restartSoon(change.id());
             }
             underWay--;
             proposeMore();
           }
         });
+  }
+
+  private void restartSoon(long id) {
+    proposed.add(id);
+    refused.add(id);
+    retry.within(RETRY_MILLIS);
   }
 
   private void restartRefused() {

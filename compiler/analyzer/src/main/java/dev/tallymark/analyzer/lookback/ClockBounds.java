@@ -81,7 +81,12 @@ public final class ClockBounds {
       }
       stretches.put(
           output,
-          new Stretch(after, upper.through(), upper.usesLaterFacts(), upper.factlessUntil()));
+          new Stretch(
+              after,
+              upper.through(),
+              upper.usesLaterFacts(),
+              upper.factlessUntil(),
+              upper.passedOver()));
     }
     stretches.values().removeIf(Stretch.ALL::equals);
     return Collections.unmodifiableSortedMap(stretches);
@@ -125,16 +130,17 @@ public final class ClockBounds {
       String output = entry.getKey();
       Stretch stretch = entry.getValue();
       long clock = Math.min(stretch.through(), LookBack.LAST_CLOCK);
-      long last = lastStamp(output, clock, stretch.usesLaterFacts());
+      PassedOver kept = stretch.passedOver();
+      long last = lastStamp(output, clock, stretch.usesLaterFacts(), kept);
       if (last == Time.FOR_EVER) {
         endless.add(output);
         last =
-            withAFactUpTo(output, clock, stretch.usesLaterFacts())
+            withAFactUpTo(output, clock, stretch.usesLaterFacts(), kept)
                 .map(rules -> latestFact(rules, output, Time.FOR_EVER, false))
                 .orElse(Time.FOR_EVER);
         through = Math.max(through, last);
       }
-      atLeast = Math.max(atLeast, last);
+      atLeast = Math.max(atLeast, Math.max(last, kept.lastDeadline()));
     }
     boolean isWhole =
         outputs().stream()
@@ -159,8 +165,30 @@ public final class ClockBounds {
   }
 
   /** The latest stamp that the version gives an output, if that is divided at this clock. */
-  long lastStamp(String output, long clock) {
-    return lastStamp(output, clock, hasBoundedSpan(output, clock));
+  long lastStamp(String output, long clock, PassedOver kept) {
+    return lastStamp(output, clock, hasBoundedSpan(output, clock), kept);
+  }
+
+  /** What this version must keep of an output that a change at a time divides at a clock. */
+  PassedOver passedOverBy(
+      ClockBounds next, TableChange tables, String output, long clock, long at) {
+    long lastTick = Time.NEVER;
+    for (TickWindow window : tickWindows(output, clock)) {
+      lastTick = Math.max(lastTick, window.lastTickBefore(next.tickWindows(output, clock), clock));
+    }
+    var change = new PassedOver(lastTick, tables.nextTables(), at, Time.FOR_EVER);
+    long lastDeadline =
+        tables.nextTables().isEmpty()
+            ? Time.NEVER
+            : StretchGuards.movedDeadlines(analysis, output, change)
+                .map(tables.latestAnswer()::applyAsLong)
+                .orElse(Time.NEVER);
+    if (lastDeadline == Time.FOR_EVER) {
+      lastDeadline = factless(output).map(rules -> settled(rules, output)).orElse(Time.NEVER);
+    }
+    return lastDeadline == Time.NEVER
+        ? PassedOver.ticksUpTo(lastTick)
+        : new PassedOver(lastTick, tables.nextTables(), at, lastDeadline);
   }
 
   /**
@@ -183,22 +211,108 @@ public final class ClockBounds {
     long until = end.previousUntil();
     // A tick belongs to a stretch that its period only touches, unless that is empty.
     long latest = Math.min(until, latestFact(analysis, output, until, after >= clock));
-    return latest <= clock && (until == end.factlessUntil() || factless(output).isEmpty())
+    PassedOver kept = end.passedOver().getOrDefault(output, PassedOver.NONE);
+    return latest <= clock
+            && kept.equals(PassedOver.NONE)
+            && (until == end.factlessUntil() || factless(output).isEmpty())
         ? Stretch.ALL
-        : new Stretch(Time.NEVER, clock, hasBoundedSpan(output, clock), end.factlessUntil());
+        : new Stretch(Time.NEVER, clock, hasBoundedSpan(output, clock), end.factlessUntil(), kept);
+  }
+
+  /** One for each period of which a tick can be a positive fact, as it is around a time. */
+  private List<TickWindow> tickWindows(String output, long near) {
+    var sparse = new LinkedHashMap<String, Boolean>();
+    if (near >= 0
+        && analysis.program().relations().values().stream()
+            .anyMatch(one -> one.kind() instanceof Relation.Tick)) {
+      var _ =
+          copy(
+              analysis,
+              output,
+              (body, literal) -> {
+                if (literal instanceof Literal.Atom atom) {
+                  sparse.merge(atom.relation(), isPicked(atom, body), Boolean::logicalOr);
+                }
+                return List.of(literal);
+              });
+    }
+    var windows = new ArrayList<TickWindow>();
+    sparse.forEach(
+        (name, isSparse) -> {
+          if (analysis.program().relation(name).kind() instanceof Relation.Tick(long period, _)) {
+            long tick = near - near % period + period;
+            long first = firstRead(output, tick);
+            long last = lastRead(output, name, tick);
+            long before = first < -LookBack.LAST_CLOCK / 2 ? Time.FOR_EVER : tick - first;
+            long after = last == Time.FOR_EVER ? last : Math.max(last, tick) - tick;
+            windows.add(new TickWindow(period, before, after, isSparse));
+          }
+        });
+    return windows;
+  }
+
+  /** Whether some equation of the body tests what follows from the atom's columns alone. */
+  private static boolean isPicked(Literal.Atom atom, List<Literal> body) {
+    List<Literal> equations =
+        body.stream()
+            .filter(
+                one ->
+                    one instanceof Literal.Comparison test
+                        && test.operator() == Literal.Operator.EQUAL)
+            .toList();
+    Set<Term.Variable> own = Variables.of(atom);
+    Set<Term.Variable> following = Variables.bound(equations, own);
+    return equations.stream().filter(one -> following.containsAll(Variables.of(one))).count()
+        > following.size() - own.size();
+  }
+
+  /** The least clock that the derivations with a positive fact from this time on can read. */
+  private long firstRead(String output, long from) {
+    var later = new Stretch(from - 1, Time.FOR_EVER, true, Time.NEVER);
+    Program rules = StretchGuards.withFacts(analysis, output, later);
+    return LookBackAnalysis.of(rules, Needs.of(rules), -LookBack.LAST_CLOCK)
+        .map(
+            found ->
+                found.inputAtoms().entrySet().stream()
+                    .filter(
+                        read ->
+                            rules.relation(read.getKey().relation()).kind()
+                                instanceof Relation.Stream)
+                    .map(Map.Entry::getValue)
+                    .reduce(from, Math::min))
+        .orElse(Time.NEVER);
+  }
+
+  /** The latest close that the output waits for, if this is the only tick of its relation. */
+  private long lastRead(String output, String ticks, long tick) {
+    var time = new Term.Numeric(tick, Type.TIME);
+    return settled(
+        copy(
+            analysis,
+            output,
+            (_, literal) ->
+                List.of(
+                    literal instanceof Literal.Atom atom && atom.relation().equals(ticks)
+                        ? Literals.equal(atom.arguments().getFirst(), time)
+                        : literal)),
+        output);
   }
 
   private boolean hasBoundedSpan(String output, long clock) {
     return isStream(output)
-        || withAFactUpTo(output, clock, true)
+        || withAFactUpTo(output, clock, true, PassedOver.NONE)
             .filter(rules -> latestFact(rules, output, Time.FOR_EVER, false) != Time.FOR_EVER)
             .isPresent();
   }
 
   private long lastStamp(String output, long clock, boolean usesLaterFacts) {
+    return lastStamp(output, clock, usesLaterFacts, PassedOver.NONE);
+  }
+
+  private long lastStamp(String output, long clock, boolean usesLaterFacts, PassedOver kept) {
     return isStream(output)
         ? clock
-        : withAFactUpTo(output, clock, usesLaterFacts)
+        : withAFactUpTo(output, clock, usesLaterFacts, kept)
             .map(rules -> settled(rules, output))
             .orElse(Time.FOR_EVER);
   }
@@ -207,8 +321,9 @@ public final class ClockBounds {
     return analysis.program().relation(output).kind() instanceof Relation.Stream;
   }
 
-  private Optional<Analysis> withAFactUpTo(String output, long clock, boolean usesLaterFacts) {
-    var stretch = new Stretch(Time.NEVER, clock, usesLaterFacts, Time.NEVER);
+  private Optional<Analysis> withAFactUpTo(
+      String output, long clock, boolean usesLaterFacts, PassedOver kept) {
+    var stretch = new Stretch(Time.NEVER, clock, usesLaterFacts, Time.NEVER, kept);
     return Analyzer.analyzeGuarded(StretchGuards.withFacts(analysis, output, stretch)).value();
   }
 

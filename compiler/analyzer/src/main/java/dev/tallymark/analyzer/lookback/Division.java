@@ -18,12 +18,22 @@ import java.util.TreeMap;
  *     final by then
  * @param previousUntil no answer of the previous version is stamped later
  * @param olderUntil the versions before that one give up what they have not decided by then
+ * @param passedOver by output, what else the previous version keeps, if anything
  */
 public record Division(
-    SortedMap<String, Long> clocks, long factlessUntil, long previousUntil, long olderUntil) {
+    SortedMap<String, Long> clocks,
+    long factlessUntil,
+    long previousUntil,
+    long olderUntil,
+    SortedMap<String, PassedOver> passedOver) {
   /** Before a first version, and after the last. Between two, it is yet to be worked out. */
   public static final Division NONE =
       new Division(Collections.emptySortedMap(), Time.NEVER, Time.NEVER, Time.FOR_EVER);
+
+  public Division(
+      SortedMap<String, Long> clocks, long factlessUntil, long previousUntil, long olderUntil) {
+    this(clocks, factlessUntil, previousUntil, olderUntil, Collections.emptySortedMap());
+  }
 
   /** Earlier versions give nothing that is final both after this time and after their own end. */
   public static Division givingUp(long time) {
@@ -38,7 +48,13 @@ public record Division(
    * @param firstFact the program sees no fact with an earlier clock
    */
   public static Division between(
-      ClockBounds old, Division before, ClockBounds next, long at, long firstFact) {
+      ClockBounds old,
+      Division before,
+      ClockBounds next,
+      TableChange tables,
+      long at,
+      long firstFact) {
+    var passedOver = new TreeMap<String, PassedOver>();
     var clocks = new TreeMap<String, Long>();
     long factlessUntil = at;
     long until = at;
@@ -48,15 +64,21 @@ public record Division(
       long clock = latest == Time.NEVER ? at : Math.max(after, latest);
       clocks.put(output, clock);
       factlessUntil = Math.max(factlessUntil, old.factlessUntil(output, next, at));
-      if (after < clock && firstFact <= clock) {
-        until = Math.max(until, old.lastStamp(output, clock));
+      PassedOver kept = old.passedOverBy(next, tables, output, clock, at);
+      passedOver.put(output, kept);
+      until = Math.max(until, kept.lastDeadline());
+      long last = Math.max(clock, kept.lastTick());
+      if (after < last && firstFact <= last) {
+        until = Math.max(until, old.lastStamp(output, clock, kept));
       }
     }
+    passedOver.values().removeIf(PassedOver.NONE::equals);
     return new Division(
         Collections.unmodifiableSortedMap(clocks),
         factlessUntil,
         Math.max(until, factlessUntil),
-        Time.FOR_EVER);
+        Time.FOR_EVER,
+        Collections.unmodifiableSortedMap(passedOver));
   }
 
   /** The same clocks, with the earlier versions ended as by {@link #givingUp}. */
@@ -66,7 +88,8 @@ public record Division(
 
   /** The same, once the facts have shown that no candidate of the previous version waits longer. */
   public Division withLastWait(long time) {
-    return new Division(clocks, factlessUntil, Math.max(time, factlessUntil), olderUntil);
+    return new Division(
+        clocks, factlessUntil, Math.max(time, factlessUntil), olderUntil, passedOver);
   }
 
   public boolean givesUpEarlier() {
@@ -85,14 +108,22 @@ public record Division(
   public void write(Out out) {
     out.list(clocks.entrySet(), (clock, o) -> o.text(clock.getKey()).signed(clock.getValue()));
     out.signed(factlessUntil).signed(previousUntil).signed(olderUntil);
+    if (!passedOver.isEmpty()) {
+      PassedOver.writeAll(passedOver, out);
+    }
   }
 
+  /** It must be all that is left to read. */
   public static Division read(In in) {
     var clocks = new TreeMap<String, Long>();
     for (int left = in.index(); left > 0; left--) {
       clocks.put(in.text(), in.signed());
     }
     return new Division(
-        Collections.unmodifiableSortedMap(clocks), in.signed(), in.signed(), in.signed());
+        Collections.unmodifiableSortedMap(clocks),
+        in.signed(),
+        in.signed(),
+        in.signed(),
+        in.hasMore() ? PassedOver.readAll(in) : Collections.emptySortedMap());
   }
 }

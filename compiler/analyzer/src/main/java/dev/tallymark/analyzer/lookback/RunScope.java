@@ -90,8 +90,11 @@ public record RunScope(
 
   /** The names of the later tables that the run reads. */
   public List<String> allTables() {
-    return Stream.concat(
-            tables.values().stream(), embedded.stream().flatMap(old -> old.tables().stream()))
+    return Stream.of(
+            tables.values().stream(),
+            stretches.values().stream().flatMap(one -> one.passedOver().nextTables().stream()),
+            embedded.stream().flatMap(old -> old.tables().stream()))
+        .flatMap(names -> names)
         .distinct()
         .toList();
   }

@@ -42,9 +42,22 @@ final class StampTests {
     if (AwaitedDepots.bodyOf(wait, given).isEmpty()) {
       return noLater(wait.through(), time);
     }
-    List<Literal> later = later(wait, given, time);
-    List<Variable> outer = Variables.of(later).stream().filter(given::contains).toList();
-    return new Literal.Negation(outer, List.copyOf(later), Span.NOWHERE);
+    return none(later(wait, given, time), given);
+  }
+
+  /** The same, but it also holds where the condition does not. */
+  Literal noLaterIf(List<Literal> condition, Wait wait, Collection<Variable> given, long time) {
+    if (condition.isEmpty()) {
+      return noLater(wait, given, time);
+    }
+    var both = new ArrayList<>(later(wait, given, time));
+    both.addAll(apart(condition, given));
+    return none(both, given);
+  }
+
+  private static Literal none(List<Literal> body, Collection<Variable> given) {
+    List<Variable> outer = Variables.of(body).stream().filter(given::contains).toList();
+    return new Literal.Negation(outer, List.copyOf(body), Span.NOWHERE);
   }
 
   /** A copy of the body that shares only the given variables with any other. */

@@ -26,6 +26,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
 
   private static final int STRETCHES_TAG = 1;
   private static final int EMBEDDED_TAG = 2;
+  private static final int PASSED_OVER_TAG = 3;
 
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
@@ -74,6 +75,7 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
       new TaggedFields()
           .put(STRETCHES_TAG, scope.stretches(), StartPoint::writeStretches)
           .putIfPresent(EMBEDDED_TAG, scope.embedded(), EmbeddedVersions::write)
+          .putIfPresent(PASSED_OVER_TAG, passedOver(), PassedOver::writeAll)
           .write(out);
     }
   }
@@ -86,6 +88,15 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
     RunScope scope = (parts & HAS_SCOPE) == 0 ? RunScope.WHOLE : RunScope.read(in);
     TaggedFields fields =
         (parts & HAS_TAGGED_FIELDS) == 0 ? new TaggedFields() : TaggedFields.read(in);
+    var stretches =
+        new TreeMap<>(
+            fields.get(STRETCHES_TAG, StartPoint::readStretches).orElse(scope.stretches()));
+    fields
+        .get(PASSED_OVER_TAG, PassedOver::readAll)
+        .ifPresent(
+            kept ->
+                stretches.replaceAll(
+                    (output, one) -> one.with(kept.getOrDefault(output, PassedOver.NONE))));
     return new StartPoint(
         start,
         since,
@@ -93,10 +104,17 @@ public record StartPoint(long start, OptionalLong since, RunScope scope) {
             scope.until(),
             scope.tables(),
             scope.outputs(),
-            fields.get(STRETCHES_TAG, StartPoint::readStretches).orElse(scope.stretches()),
+            Collections.unmodifiableSortedMap(stretches),
             (parts & HAS_FORMAT_3_VERSIONS) == 0
                 ? fields.get(EMBEDDED_TAG, EmbeddedVersions::read)
                 : Optional.of(EmbeddedVersions.readFormat3(in, parts))));
+  }
+
+  private Optional<SortedMap<String, PassedOver>> passedOver() {
+    var kept = new TreeMap<String, PassedOver>();
+    scope.stretches().forEach((output, stretch) -> kept.put(output, stretch.passedOver()));
+    kept.values().removeIf(PassedOver.NONE::equals);
+    return kept.isEmpty() ? Optional.empty() : Optional.of(kept);
   }
 
   private static void writeStretches(SortedMap<String, Stretch> stretches, Out out) {

@@ -10,12 +10,18 @@ import dev.tallymark.seal.Time;
  *
  * @param usesLaterFacts false if all their positive facts must be up to {@code through}
  * @param factlessUntil it also gives the derivations with no positive fact that are final by then
+ * @param passedOver and these
  */
-public record Stretch(long after, long through, boolean usesLaterFacts, long factlessUntil) {
+public record Stretch(
+    long after, long through, boolean usesLaterFacts, long factlessUntil, PassedOver passedOver) {
   static final Stretch ALL = new Stretch(Time.NEVER, Time.FOR_EVER, true, Time.FOR_EVER);
 
-  boolean isEmpty() {
-    return after >= through;
+  public Stretch(long after, long through, boolean usesLaterFacts, long factlessUntil) {
+    this(after, through, usesLaterFacts, factlessUntil, PassedOver.NONE);
+  }
+
+  Stretch with(PassedOver kept) {
+    return new Stretch(after, through, usesLaterFacts, factlessUntil, kept);
   }
 
   void write(Out out) {

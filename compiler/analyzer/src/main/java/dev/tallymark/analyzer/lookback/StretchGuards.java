@@ -55,6 +55,7 @@ public final class StretchGuards {
   private final ExactStamps stamps;
   private final StampTests tests = new StampTests("stretch");
   private final Set<String> withFactless;
+  private final MovedDeadlines deadlines;
   private final Map<Copy, String> names = new LinkedHashMap<>();
   private final ArrayDeque<Copy> pending = new ArrayDeque<>();
 
@@ -64,6 +65,7 @@ public final class StretchGuards {
     needs = analysis.needs();
     stamps = new ExactStamps(analysis);
     withFactless = new HashSet<>();
+    deadlines = new MovedDeadlines(analysis, this::mayBeFactless);
     for (int known = -1; known < withFactless.size(); ) {
       known = withFactless.size();
       program.rules().stream()
@@ -88,6 +90,14 @@ public final class StretchGuards {
   static Program withoutFacts(Analysis analysis, String output) {
     return new StretchGuards(analysis)
         .rewritten(List.of(output), Map.of(output, Stretch.ALL), List.of(Part.FACTLESS));
+  }
+
+  /** The program that gives the deadlines of those which the change moves into the past. */
+  static Optional<Program> movedDeadlines(Analysis analysis, String output, PassedOver change) {
+    var guards = new StretchGuards(analysis);
+    var stretch = new Stretch(Time.NEVER, Time.FOR_EVER, true, change.changedAt(), change);
+    var _ = guards.rewritten(List.of(output), Map.of(output, stretch), List.of(Part.FACTLESS));
+    return guards.deadlines.probe();
   }
 
   /** Whether the atom can hold positive facts. The inserts of a state are named {@code +state}. */
@@ -134,6 +144,7 @@ public final class StretchGuards {
         (copy, own) ->
             own.forEach(
                 rule -> rules.add(withHead(copy.relation, ScopedProgram.renamed(rule, renaming)))));
+    deadlines.addTo(relations, rules);
     return ScopedProgram.withUsedRules(
         new Program(program.schema(), relations, rules, outputs, program.directives()),
         relations,
@@ -183,16 +194,22 @@ public final class StretchGuards {
     var guards = new ArrayList<Literal>();
     if (stretch.after() != Time.NEVER) {
       long first = stretch.after() + 1;
-      if (!stretch.isEmpty()
+      if (stretch.after() < lastClock(stretch, atom)
           && program.relation(atom.relation()).kind() instanceof Relation.Tick tick) {
         first -= Math.floorMod(first, tick.period());
       }
       guards.add(ImpliedBounds.atLeast(clock, first));
     }
     if (stretch.through() != Time.FOR_EVER && stretch.usesLaterFacts()) {
-      guards.add(ImpliedBounds.atMost(clock, stretch.through()));
+      guards.add(ImpliedBounds.atMost(clock, lastClock(stretch, atom)));
     }
     return guards;
+  }
+
+  private long lastClock(Stretch stretch, Literal.Atom atom) {
+    return program.relation(atom.relation()).kind() instanceof Relation.Tick
+        ? Math.max(stretch.through(), stretch.passedOver().lastTick())
+        : stretch.through();
   }
 
   private List<Literal> noLater(Rule rule, List<Literal> body, Stretch stretch) {
@@ -201,7 +218,7 @@ public final class StretchGuards {
       if (literal instanceof Literal.Atom atom && isPositive(atom, needs)) {
         if (clockOf(atom).orElse(null) instanceof Term clock) {
           guarded.add(atom);
-          guarded.add(ImpliedBounds.atMost(clock, stretch.through()));
+          guarded.add(ImpliedBounds.atMost(clock, lastClock(stretch, atom)));
         } else {
           guarded.add(copyOf(atom, Part.NO_LATER, stretch));
         }
@@ -228,6 +245,7 @@ public final class StretchGuards {
     if (!mayBeFactless(body)) {
       return Optional.empty();
     }
+    List<Literal> context = concat(rule.body(), body).stream().distinct().toList();
     var guarded = new ArrayList<Literal>();
     for (Literal literal : body) {
       if (needs.timeless(literal)) {
@@ -237,7 +255,8 @@ public final class StretchGuards {
       } else if (literal instanceof Literal.Atom inserts) {
         guarded.add(inserts);
         if (stamps.isExact(inserts.relation())) {
-          guarded.addAll(areOver(stamps.settling(inserts), Variables.of(inserts), stretch));
+          guarded.addAll(
+              areOver(context, stamps.settling(inserts), Variables.of(inserts), stretch));
         }
       } else if (literal instanceof Literal.Aggregate fold && isThreshold(fold, rule, analysis)) {
         if (factless(rule, fold.body(), stretch).orElse(null) instanceof List<Literal> members) {
@@ -249,18 +268,26 @@ public final class StretchGuards {
         }
       } else if (literal instanceof Literal.Point point) {
         guarded.add(point);
-        guarded.addAll(areOver(needs.need(point), point.outer(), stretch));
+        guarded.addAll(areOver(context, needs.need(point), point.outer(), stretch));
       }
     }
     return Optional.of(List.copyOf(guarded));
   }
 
   private List<Literal> areOver(
-      List<Wait> waits, Collection<Term.Variable> given, Stretch stretch) {
+      List<Literal> body, List<Wait> waits, Collection<Term.Variable> given, Stretch stretch) {
     long until = stretch.factlessUntil();
     return until == Time.FOR_EVER
         ? List.of()
-        : waits.stream().map(wait -> tests.noLater(wait, given, until)).toList();
+        : waits.stream()
+            .map(
+                wait ->
+                    tests.noLaterIf(
+                        deadlines.isNotMoved(body, wait, given, stretch.passedOver()),
+                        wait,
+                        given,
+                        until))
+            .toList();
   }
 
   private Optional<Term> clockOf(Literal.Atom atom) {

@@ -123,7 +123,7 @@ class DivisionTest {
   void aClockIsNeverBelowTheOneBefore() {
     ClockBounds slow = bounds(MISSING.formatted("24h"));
     Division first = between(bounds(MISSING.formatted("1h")), slow);
-    Division second = Division.between(slow, first, slow, AT + HOUR, Time.NEVER);
+    Division second = Division.between(slow, first, slow, TableChange.NONE, AT + HOUR, Time.NEVER);
 
     assertThat(second.clocks()).isEqualTo(first.clocks());
     assertThat(second.previousUntil()).isEqualTo(AT + HOUR);
@@ -167,7 +167,7 @@ class DivisionTest {
   }
 
   private static Division between(ClockBounds old, ClockBounds next) {
-    return Division.between(old, Division.NONE, next, AT, Time.NEVER);
+    return Division.between(old, Division.NONE, next, TableChange.NONE, AT, Time.NEVER);
   }
 
   private static TableRanges hours(long least, long most) {

@@ -135,7 +135,7 @@ public final class Derivations {
             ofRow(relation, arguments.stream().map(bindings::get).toList());
         case Subgoal.Tick(long period, String time) -> {
           long tick = (Long) requireNonNull(bindings.get(time));
-          yield Set.of(Derivation.ofFact(tick, tick + period - 1, stretch));
+          yield Set.of(Derivation.ofFact(tick, tick + period - 1, stretch.forTicks()));
         }
         case Subgoal.Read read -> waiting(waits.ofPositive(read, new UpperBounds(bindings)));
         case Subgoal.None none -> waiting(waits.of(none, outerOf(turn, bindings)));

@@ -98,7 +98,11 @@ record WriteOffCall(Supervisor<Tally> supervisor, Bodies bodies, HealthProbe pro
 
   private void propose(Session<Tally> session, Change.WriteOffSite change) {
     session.<Catalog.Outcome>await(
-        (machines, done) -> machines.catalog().propose(change, done),
+        (machines, done) ->
+            machines
+                .role()
+                .replacements()
+                .findUnknownPast(change, whole -> machines.catalog().propose(whole, done)),
         outcome -> {
           switch (outcome) {
             case CHANGED, ALREADY_SO -> awaitTwins(session, change.depot(), LOOKS_FOR_THE_TWINS);

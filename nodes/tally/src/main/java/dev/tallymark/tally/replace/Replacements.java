@@ -3,6 +3,7 @@ package dev.tallymark.tally.replace;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -12,6 +13,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.UnknownPast;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
@@ -160,6 +162,30 @@ public final class Replacements {
         .askProgress(List.of(), ROLL_CALL_MILLIS, replies -> done.accept(replies.silent()));
   }
 
+  /** Calls back once, with the write-off as it is to be proposed. */
+  public void findUnknownPast(Change.WriteOffSite asked, Consumer<Change.WriteOffSite> done) {
+    Fleet fleet = catalog.current();
+    if (!(fleet.sites().get(asked.depot()) instanceof Site site
+        && UnknownPast.isPossible(fleet, site))) {
+      done.accept(asked);
+      return;
+    }
+    context
+        .depots()
+        .accept(
+            logs -> {
+              boolean isByWall = ClosingClock.allowanceOf(fleet, context.genesis()).isPresent();
+              long now = context.host().clock().wallMillis();
+              long time = isByWall ? now : ClosedPast.of(logs, fleet, now).seen();
+              done.accept(
+                  new Change.WriteOffSite(
+                      asked.depot(),
+                      asked.reason(),
+                      asked.by(),
+                      Optional.of(UnknownPast.of(fleet, site, time))));
+            });
+  }
+
   /** How far the program has come at this node, or its start. */
   public long progress(Deployment program) {
     return Math.max(context.answers().progress(program), program.requestedStart().start());
@@ -205,6 +231,27 @@ public final class Replacements {
       return;
     }
     goBack(program, progress, VERSIONS_A_BATCH, done);
+  }
+
+  /**
+   * Plans a program that {@linkplain Deployment#lacksEarlierTables lacks earlier tables}. Calls
+   * back once.
+   */
+  public void addEarlierTables(Deployment program, long progress, Consumer<Catalog.Outcome> done) {
+    Fleet fleet = catalog.current();
+    RunPlanner.inBackground(
+        context.workers(),
+        context.genesis(),
+        planner -> planner.planWithEarlierTables(program, progress, fleet),
+        draft ->
+            catalog.propose(
+                new Change.ScheduleRuns(
+                    Optional.empty(),
+                    Optional.empty(),
+                    List.of(new Change.Schedule(program.id(), draft)),
+                    List.of()),
+                done),
+        _ -> done.accept(Catalog.Outcome.REFUSED));
   }
 
   private void goBack(

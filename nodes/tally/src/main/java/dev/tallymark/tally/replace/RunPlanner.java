@@ -271,6 +271,21 @@ final class RunPlanner {
     return planRuns(program, timeline, divider, chosen, running, start, fleet);
   }
 
+  /**
+   * Makes all its versions again, under new numbers, and begins them as if it were deployed now.
+   */
+  Verdict planWithEarlierTables(Deployment program, long progress, Fleet fleet) {
+    var timeline = new Timeline(program.history());
+    return plan(
+        program,
+        divider ->
+            timeline.with(
+                divider.begunAgain(timeline, this::reads, program.requestedStart().start())),
+        List.of(),
+        progress,
+        fleet);
+  }
+
   /** Runs passes of the compiler so that rows get the stamps that the stored plans give them. */
   private <T> T asBefore(Deployment program, Supplier<T> passes) {
     return ProgramRangeEnds.of(program, genesis).during(passes);

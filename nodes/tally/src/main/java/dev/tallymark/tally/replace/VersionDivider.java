@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.ClockBounds;
 import dev.tallymark.analyzer.lookback.Division;
 import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.TableChange;
 import dev.tallymark.analyzer.lookback.TableRanges;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Result;
@@ -126,6 +127,20 @@ public final class VersionDivider {
     return versions;
   }
 
+  /** Versions that override all of these, with a {@link #beginning} for the one at the start. */
+  List<ProgramVersion> begunAgain(
+      Timeline timeline, Function<ProgramVersion, Set<String>> reads, long start) {
+    ProgramVersion text =
+        timeline.inForceAfter(start).withNumber(timeline.versions().getLast().number() + 1);
+    var versions = new ArrayList<>(beginning(text, reads.apply(text), start));
+    for (Timeline.Period later : timeline.periods()) {
+      if (later.version().from() > start) {
+        versions.add(later.version().withNumber(versions.getLast().number() + 1));
+      }
+    }
+    return versions;
+  }
+
   /** Gives a division to each of the chosen versions that lacks one, unless it is overridden. */
   Timeline divided(Timeline timeline, Predicate<ProgramVersion> chosen) {
     var made = new HashMap<Integer, ProgramVersion>();
@@ -155,8 +170,18 @@ public final class VersionDivider {
 
   private Division between(ProgramVersion old, ProgramVersion next) {
     ClockBounds later = ask(next, bounds -> bounds);
+    var probe =
+        new TableProbe(
+            name -> tableBounds.rowsOf(old.tables().getOrDefault(name, name), revisions));
+    var tables =
+        new TableChange(
+            next.tables().values().stream()
+                .filter(one -> !old.tables().containsValue(one))
+                .toList(),
+            probe::latestAnswer);
     return ask(
-        old, bounds -> Division.between(bounds, old.division(), later, next.from(), firstFact));
+        old,
+        bounds -> Division.between(bounds, old.division(), later, tables, next.from(), firstFact));
   }
 
   private <T> T ask(ProgramVersion version, Function<ClockBounds, T> question) {

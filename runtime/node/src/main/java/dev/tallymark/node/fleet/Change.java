@@ -188,7 +188,12 @@ public sealed interface Change {
   record ReportPause(String depot, SitePause pause) implements Change {}
 
   /** Begins a {@link WriteOff}. Refused for a depot that has not been admitted. */
-  record WriteOffSite(String depot, String reason, String by) implements Change {}
+  record WriteOffSite(String depot, String reason, String by, Optional<UnknownPast> unknownPast)
+      implements Change {
+    public WriteOffSite(String depot, String reason, String by) {
+      this(depot, reason, by, Optional.empty());
+    }
+  }
 
   /** Refused unless this is the newest round, and the first choice for that lane of the shard. */
   record ChooseTwin(long round, WriteOff.Choice choice, SortedMap<String, SurvivingCloses> survived)

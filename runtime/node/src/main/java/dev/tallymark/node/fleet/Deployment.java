@@ -107,6 +107,17 @@ public record Deployment(
         : options.versions().withSources(source);
   }
 
+  /**
+   * Whether an untrusted planner began this run under a later table, with no version for the tables
+   * before it. Those may still have been waiting on rows at the start.
+   */
+  public boolean lacksEarlierTables() {
+    return options.plan().filter(plan -> plan.unpackedBytes() > 0 && !plan.isTrusted()).isPresent()
+        && tenure().version() == 1
+        && !QuestionName.isQuestion(name)
+        && !startPoint().scope().tables().isEmpty();
+  }
+
   /** False only if no version of it reads this static relation. */
   public boolean mayRead(String relation) {
     return !QuestionName.isQuestion(name)

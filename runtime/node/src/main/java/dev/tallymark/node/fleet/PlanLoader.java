@@ -69,6 +69,7 @@ final class PlanLoader {
         .map(CompiledProgram::plan)
         .filter(this::isStored)
         .or(this::storedPlanByLastValues)
+        .filter(_ -> !program.lacksEarlierTables())
         .map(
             own ->
                 runnable(

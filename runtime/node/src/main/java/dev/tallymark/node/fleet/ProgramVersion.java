@@ -96,6 +96,11 @@ public record ProgramVersion(
     return division.givesUpEarlier();
   }
 
+  public ProgramVersion withNumber(int other) {
+    return new ProgramVersion(
+        other, from, cause, source, schemaRevision, localWork, tables, author, madeAt, division);
+  }
+
   public ProgramVersion withDivision(Division made) {
     return new ProgramVersion(
         number, from, cause, source, schemaRevision, localWork, tables, author, madeAt, made);

@@ -96,7 +96,8 @@ final class SiteChanges {
             List.of(),
             false,
             new TreeMap<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            change.unknownPast());
     return with(fleet, site, site.status().with(begun));
   }
 

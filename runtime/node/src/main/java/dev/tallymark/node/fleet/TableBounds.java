@@ -28,7 +28,8 @@ public final class TableBounds {
             place -> rowsOf(place.table, revisions).flatMap(rows -> rangeOf(rows, column)));
   }
 
-  private Optional<List<byte[]>> rowsOf(String table, Revisions revisions) {
+  /** Of a later table, or of the founding one by its relation. Empty if it has expired. */
+  public Optional<List<byte[]>> rowsOf(String table, Revisions revisions) {
     String relation = RunScope.relationOf(table);
     if (relation.equals(table)) {
       return Optional.of(genesis.statics().getOrDefault(table, List.of()));

@@ -5,6 +5,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -18,6 +19,7 @@ import java.util.TreeMap;
  * @param holds whether a round has ended since it began. From then on the site is closed for ever.
  * @param survived what the twins still have of its log. It falls if a shard loses both of them.
  * @param survivedAtFirst the same when it came to hold
+ * @param unknownPast counts in its place, if the twins had nothing of the site by then
  */
 public record WriteOff(
     String reason,
@@ -26,9 +28,11 @@ public record WriteOff(
     List<Choice> choices,
     boolean holds,
     Map<Lane, SurvivingCloses> survived,
-    Map<Lane, SurvivingCloses> survivedAtFirst) {
+    Map<Lane, SurvivingCloses> survivedAtFirst,
+    Optional<UnknownPast> unknownPast) {
   private static final int HOLDS = 1;
   private static final int HAS_FALLEN = 2;
+  private static final int HAS_UNKNOWN_PAST = 4;
 
   /** {@code token} is the random name of the chosen checkpoint, and of all that descend from it. */
   public record Choice(Lane lane, int shard, long token) {}
@@ -44,8 +48,16 @@ public record WriteOff(
     return choices.size() == shards * Lane.BY_PRIORITY.size();
   }
 
-  /** The latest close of the site that any lane has had. */
+  /** The latest close of the site that any lane may have had. */
   public long lostThrough() {
+    return forgottenPast().map(UnknownPast::through).orElseGet(this::heardThrough);
+  }
+
+  private Optional<UnknownPast> forgottenPast() {
+    return unknownPast.filter(past -> heardThrough() <= past.joinedAt());
+  }
+
+  private long heardThrough() {
     return survivedAtFirst.values().stream()
         .flatMap(closes -> closes.through().stream())
         .max(Long::compare)
@@ -62,20 +74,30 @@ public record WriteOff(
 
   /** Whether this run had facts of the site, and some shard has since been rebuilt without them. */
   boolean isForgottenBy(Deployment run) {
+    if (forgottenPast().orElse(null) instanceof UnknownPast past) {
+      return run.origin() <= past.lastProgram() && run.since() <= past.through();
+    }
     return survivedAtFirst.get(run.priority()) instanceof SurvivingCloses had
         && survived.get(run.priority()) instanceof SurvivingCloses has
         && has.hasLessThan(had, run);
   }
 
   WriteOff inRound(long newRound, List<Choice> made) {
-    return new WriteOff(reason, by, newRound, made, holds, survived, survivedAtFirst);
+    return new WriteOff(reason, by, newRound, made, holds, survived, survivedAtFirst, unknownPast);
   }
 
   WriteOff given(Lane lane, SurvivingCloses reported, boolean ended) {
     var least = new TreeMap<>(survived);
     least.merge(lane, reported, SurvivingCloses::meet);
     return new WriteOff(
-        reason, by, round, choices, holds || ended, least, holds ? survivedAtFirst : least);
+        reason,
+        by,
+        round,
+        choices,
+        holds || ended,
+        least,
+        holds ? survivedAtFirst : least,
+        unknownPast);
   }
 
   void write(Out out) {
@@ -83,10 +105,15 @@ public record WriteOff(
     out.list(
         choices, (choice, o) -> choice.lane.write(o).natural(choice.shard).fixed(choice.token));
     boolean hasFallen = !survived.equals(survivedAtFirst);
-    writeByLane(survived, out.octet((holds ? HOLDS : 0) | (hasFallen ? HAS_FALLEN : 0)));
+    out.octet(
+        (holds ? HOLDS : 0)
+            | (hasFallen ? HAS_FALLEN : 0)
+            | (unknownPast.isPresent() ? HAS_UNKNOWN_PAST : 0));
+    writeByLane(survived, out);
     if (hasFallen) {
       writeByLane(survivedAtFirst, out);
     }
+    unknownPast.ifPresent(past -> past.write(out));
   }
 
   static WriteOff read(In in) {
@@ -97,7 +124,9 @@ public record WriteOff(
     int flags = in.octet();
     Map<Lane, SurvivingCloses> survived = readByLane(in);
     Map<Lane, SurvivingCloses> atFirst = (flags & HAS_FALLEN) == 0 ? survived : readByLane(in);
-    return new WriteOff(reason, by, round, choices, (flags & HOLDS) != 0, survived, atFirst);
+    Optional<UnknownPast> past =
+        (flags & HAS_UNKNOWN_PAST) == 0 ? Optional.empty() : Optional.of(UnknownPast.read(in));
+    return new WriteOff(reason, by, round, choices, (flags & HOLDS) != 0, survived, atFirst, past);
   }
 
   private static void writeByLane(Map<Lane, SurvivingCloses> closes, Out out) {

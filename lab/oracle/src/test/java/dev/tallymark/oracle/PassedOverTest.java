@@ -1,0 +1,191 @@
+package dev.tallymark.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.oracle.Answer.Row;
+import dev.tallymark.oracle.naive.Derivations;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Random chains of versions whose rows have no fact. What they must give is worked out here from
+ * the windows and the tables, so nothing that the analyzer says of a change is taken on trust.
+ */
+class PassedOverTest {
+  private static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol, depot: symbol owner, at: time clock)
+      .static expected(parcel: symbol, due: time, class: symbol)
+      .static grace(class: symbol, wait: number)
+      """;
+  private static final int HORIZON = 160;
+
+  private record Deadline(Object parcel, long time) {}
+
+  /** P is the period. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tick($P, w), n = count : { scan{at: u}, a < u, u <= b }",
+        "slot(w), n = count : { scan{at: u}, w - $P < u, u <= w }",
+        "tick($P, w), n = count : { scan{at: u}, a + 1 <= u, u < b + 1 }",
+        "tick(1, w), w % $P = 0, n = count : { scan{at: u}, a < u, u <= b }",
+        "tick($P, w), n = count : { last(_, u), a < u, u <= b }"
+      })
+  void reportsThatLookBackSkipNoTime(String body) {
+    for (long seed = 0; seed < 25; seed++) {
+      var random = new SplittableRandom(seed);
+      List<Event> scans = scans(random);
+      var chain = new VersionChain(report(body, scans, random), new Layout.Fleet(1));
+      for (long at : changeTimes(random)) {
+        chain.change(report(body, scans, random), at, true);
+      }
+      var reported = new HashSet<Long>();
+      for (int place = 0; place < chain.cases().size(); place++) {
+        for (Row row : given(chain, place, random)) {
+          LongStream.rangeClosed((Long) row.values().get(0) + 1, (Long) row.values().get(1))
+              .forEach(reported::add);
+        }
+      }
+      assertThat(LongStream.range(20, 110).filter(time -> !reported.contains(time)))
+          .as(
+              "skipped by seed %d: %s%n%s",
+              seed, chain.changes(), chain.cases().stream().map(Case::program).toList())
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "o(p, x) :- expected(p, x, _), !{ scan{parcel: p, at: u}, u <= x }.",
+        "o(p, x) :- expected(p, x, c), grace(c, g), !{ scan{parcel: p, at: u}, x - 9 < u, u <= x + g }.",
+        "on(p, x + g) :- expected(p, x, c), grace(c, g). o(p, y) :- on(p, y), !{ scan{parcel: p, at: u}, u <= y }.",
+        "o(p, x + n) :- expected(p, x, _), n = count : { scan{parcel: p, at: u}, u <= x }.",
+        "on(p, x) :- expected(p, x, _), !{ scan{parcel: p, at: u}, u <= x }."
+            + " o(p, x) :- on(p, x), !{ scan{parcel: p, at: u}, x < u, u <= x + 5 }."
+      })
+  void theOldTableKeepsJustTheDeadlinesThatTheNextMovesIntoThePast(String rules) {
+    String text = ".decl on(p: symbol, t: time) .decl o(p: symbol, t: time) .output o " + rules;
+    int kept = 0;
+    for (long seed = 0; seed < 25; seed++) {
+      var random = new SplittableRandom(seed);
+      List<Event> scans = scans(random);
+      var chain =
+          new VersionChain(caseOf(text, scans, random), new Layout.Fleet(1 + (int) (seed % 2)));
+      for (long at : changeTimes(random)) {
+        chain.change(caseOf(text, scans, random), at, true);
+      }
+      for (int place = 0; place + 1 < chain.cases().size(); place++) {
+        kept += checkOldTable(chain, place, random);
+      }
+    }
+    assertThat(kept).isPositive();
+  }
+
+  /** Gives the number of rows that it owes after its end. */
+  private static int checkOldTable(VersionChain chain, int place, SplittableRandom random) {
+    Case old = chain.cases().get(place);
+    long from = chain.changes().get(place).at();
+    long end = chain.changes().get(place + 1).at();
+    Set<Deadline> moved = moved(deadlines(old), deadlines(chain.cases().get(place + 1)), end);
+    Derivations all = old.oracle().derivations(old.facts(), HORIZON);
+    var owed = new HashSet<Row>();
+    int kept = 0;
+    for (List<Object> row : all.rows("o")) {
+      for (Deadline deadline : deadlines(all, row)) {
+        if (moved.contains(deadline) || (from < deadline.time && deadline.time <= end)) {
+          owed.add(new Row("o", row));
+          kept += deadline.time > end ? 1 : 0;
+        }
+      }
+    }
+    assertThat(given(chain, place, random)).as("%s", chain.changes()).hasSameElementsAs(owed);
+    return kept;
+  }
+
+  private static Set<Deadline> moved(Set<Deadline> old, Set<Deadline> next, long at) {
+    Set<Object> backdated =
+        next.stream()
+            .filter(one -> one.time <= at && !old.contains(one))
+            .map(Deadline::parcel)
+            .collect(Collectors.toSet());
+    return old.stream()
+        .filter(one -> one.time > at && !next.contains(one) && backdated.contains(one.parcel))
+        .collect(Collectors.toSet());
+  }
+
+  /** With no scan at all, every deadline has a row. */
+  private static Set<Deadline> deadlines(Case version) {
+    Derivations all = version.oracle().derivations(List.of(), HORIZON);
+    return all.rows("o").stream()
+        .flatMap(row -> deadlines(all, row).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static List<Deadline> deadlines(Derivations all, List<Object> row) {
+    return all.of("o", row, Stretch.ALL).stream()
+        .map(way -> new Deadline(row.getFirst(), way.finalTime().latest()))
+        .toList();
+  }
+
+  private static Set<Row> given(VersionChain chain, int place, SplittableRandom random) {
+    return chain.run(place, chain.changes().get(place).at(), chain.lastStampOf(place), random);
+  }
+
+  private static long[] changeTimes(SplittableRandom random) {
+    return random.longs(random.nextInt(1, 4), 50, 80).distinct().sorted().toArray();
+  }
+
+  private static Case report(String body, List<Event> scans, SplittableRandom random) {
+    String text =
+        """
+        .decl slot(w: time) .decl last(p: symbol, at: time)
+        .decl o(after: time, through: time, n: number) .output o
+        slot(w) :- tick($P, w).
+        last(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 20 }.
+        o(a, b, n) :- a = w - $P, b = w, %s.
+        """
+            .formatted(body)
+            .replace("$P", "" + List.of(1, 2, 5, 12, 24).get(random.nextInt(5)));
+    return caseOf(text, scans, random);
+  }
+
+  /** Most parcels keep their rows from one table to the next. Some have two, and some none. */
+  private static Case caseOf(String text, List<Event> scans, SplittableRandom random) {
+    List<List<Object>> expected =
+        IntStream.range(0, 30)
+            .filter(_ -> random.nextInt(8) > 0)
+            .mapToObj(
+                i ->
+                    List.<Object>of(
+                        "p" + i % 24,
+                        random.nextInt(5) == 0 ? random.nextLong(30, 100) : 35L + 2L * i,
+                        random.nextInt(6) == 0 ? "express" : "standard"))
+            .distinct()
+            .toList();
+    List<List<Object>> grace = List.of(List.of("express", 2L), List.of("standard", 20L));
+    return new Case(
+        SCHEMA, Map.of("expected", expected, "grace", grace), List.of("d1"), text, 0, scans);
+  }
+
+  private static List<Event> scans(SplittableRandom random) {
+    var history = new ArrayList<Event>();
+    for (long at : random.longs(15, 0, 120).sorted().toArray()) {
+      history.add(new Fact("scan", "d1", at, List.of("p" + random.nextInt(24), "d1", at)));
+    }
+    history.add(new Event.Close("scan", "d1", HORIZON));
+    history.add(new Event.Close("scan_late", "d1", HORIZON));
+    return history;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An old version keeps the ticks and the deadlines that the next one would pass over. */
+class RowsWithNoFactTest {
+  /** Each row is the hour of its tick, and the scans of the period before it. */
+  private static final String REPORT =
+      """
+      .decl o(text: symbol) .output o
+      o(cat(to_string(w / 1h), ":", to_string(n))) :- tick(%1$s, w),
+          n = count : { scan{at: t}, w - %1$s < t, t <= w }, n != 0.
+      """;
+
+  /** The regions serve as a table of parcels, and of the hours at which they are due. */
+  private static final String OVERDUE =
+      """
+      .decl o(parcel: symbol) .output o
+      o(p) :- region(p, hour), due = to_number(hour) * 1h, !{ scan{parcel: p, at: u}, u <= due }.
+      """;
+
+  private ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private Reviser ann = new Reviser(fleet, "t0");
+
+  @Test
+  void aShorterPeriodSkipsNoScan() {
+    assertThat(reportsIfReplacedBy(REPORT.formatted("1h")))
+        .containsExactlyInAnyOrder("12:1 v1", "24:1 v1", "30:1 v2");
+  }
+
+  @Test
+  void anEditThatKeepsThePeriodTakesEffectAtOnce() {
+    assertThat(reportsIfReplacedBy(REPORT.formatted("12h").replace("\":\"", "\"=\"")))
+        .containsExactlyInAnyOrder("12:1 v1", "24=1 v2", "36=1 v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeadlineThatMovesIntoThePastIsKept(boolean isDeployedFirst) {
+    put(HOUR, "moved 30", "moved,scanned 30", "postponed 25", "cancelled 25", "same 25");
+    if (isDeployedFirst) {
+      ann.deploy("p", OVERDUE, StartPoint.at(21 * HOUR));
+    }
+    put(20 * HOUR, "moved 10", "moved,scanned 10", "postponed 40", "same 25", "history 5");
+    Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(21 * HOUR));
+    fleet.scan("moved,scanned", "d000", 8 * HOUR, "arrive");
+    fleet.scan("postponed", "d000", 35 * HOUR, "arrive");
+
+    var stored = new Out();
+    program.write(stored);
+    assertThat(Deployment.read(new In(stored.toBytes()))).isEqualTo(program);
+    close(50);
+
+    assertThat(ann.rowsAt("t1", program))
+        .map(row -> row.replaceAll(" v\\d+", ""))
+        .containsExactlyInAnyOrder("moved", "same");
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void soIsThatOfABlindedParcel() {
+    fleet = ScriptedFleet.blinded(2, 2, 1);
+    ann = new Reviser(fleet, "t0");
+    put(HOUR, "moved 30", "scanned 30", "cancelled 25");
+    Deployment program = ann.deploy("p", OVERDUE, StartPoint.at(2 * HOUR));
+    fleet.scan("scanned", "d000", 8 * HOUR, "arrive");
+    close(20);
+
+    put(20 * HOUR, "moved 10", "scanned 10");
+    close(50);
+
+    assertThat(ann.rowsAt("t1", program)).containsExactly("moved v1");
+  }
+
+  @Test
+  void aTableThatMovesNoneLeavesNoRunBehind() {
+    put(HOUR, "done 5", "postponed 25", "cancelled 25", "sooner 30");
+    ann.deploy("p", OVERDUE);
+    put(20 * HOUR, "done 5", "postponed 40", "sooner 21", "history 5");
+
+    close(20);
+
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+  }
+
+  private List<String> reportsIfReplacedBy(String next) {
+    Deployment program = ann.deploy("p", REPORT.formatted("12h"));
+    Stream.of(3, 14, 30).forEach(hour -> fleet.scan("A", "d000", hour * HOUR, "arrive"));
+    close(17);
+    assertThat(ann.replace(program, next, 17 * HOUR)).isEqualTo(done(17 * HOUR, "p"));
+    close(50);
+    assertThat(ann.now("p").earlierRuns()).isEmpty();
+    return ann.rowsAt("t1", program);
+  }
+
+  private void put(long from, String... lines) {
+    List<byte[]> rows =
+        Stream.of(lines)
+            .map(line -> Values.encode(List.of((Object[]) line.split(" ", 2))))
+            .toList();
+    var request =
+        new NewTable(StaticTable.Rows.of("region", rows), OptionalLong.of(from), "admin", 0, false);
+    var outcome = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(tally -> tally.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    assertThat(ann.finish(outcome)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private void close(int hour) {
+    fleet.close(hour * HOUR, "d000", "d001");
+    fleet.world.run(20_000);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.TableChange;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Runaway;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.seal.Time;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Function;
+
+/**
+ * Evaluates the program of a {@link TableChange}.
+ *
+ * @param rows of a table, by the name that the program has for it. Empty if it has expired.
+ */
+record TableProbe(Function<String, Optional<List<byte[]>>> rows) {
+  private static final long STEPS_PER_SLICE = 100_000;
+  private static final long MAX_STEPS = 200_000_000;
+  private static final long MAX_STATE_BYTES = 256 << 20;
+
+  /** If the program takes too much work or memory, all that is known is {@link Time#FOR_EVER}. */
+  long latestAnswer(Program program) {
+    Plan plan =
+        QuestionPlan.ofProbe(program, new Layout.OneProcess(), StartPoint.BEGINNING, Time.NEVER)
+            .orElseThrow()
+            .compiled()
+            .plan();
+    Stage stage = plan.stages().getFirst();
+    var statics = new HashMap<String, List<byte[]>>();
+    for (Table table : stage.tables()) {
+      if (table.relation().kind() instanceof Relation.Static) {
+        if (!(rows.apply(table.relation().name()).orElse(null) instanceof List<byte[]> kept)) {
+          return Time.NEVER; // no run can read it either
+        }
+        statics.put(table.relation().name(), kept);
+      }
+    }
+    var latest = new LongAccumulator(Math::max, Time.NEVER);
+    Engine engine =
+        Engines.create(
+            new Engine.Setup(plan.schema(), stage, statics, 0),
+            (_, tuple) -> latest.accumulate(Values.number(tuple.values(), 0)));
+    try {
+      while (!engine.run(STEPS_PER_SLICE)) {
+        if (engine.work() > MAX_STEPS || engine.stateBytes() > MAX_STATE_BYTES) {
+          return Time.FOR_EVER;
+        }
+      }
+    } catch (Runaway _) {
+      return Time.FOR_EVER;
+    }
+    return latest.get();
+  }
+}
