@@ -14,3 +14,5 @@ The operator is told to leave programs alone during an upgrade, but analysts can
 **Cost.** A guarded plan of the build before this one is [made again](w1-old-plans-kept-their-faults.md) once.
 
 The other guards, and replacements, [now wait for the end of the upgrade](n15-old-nodes-were-sent-what-they-cannot-read.md).
+
+`PlainGuards` was deleted when upgrades came to stop the whole fleet.

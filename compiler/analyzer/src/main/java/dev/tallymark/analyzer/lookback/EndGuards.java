@@ -42,9 +42,8 @@ public final class EndGuards {
         program.rules().stream()
             .map(rule -> new Rule(rule.head(), guards.guarded(rule.body()), rule.span()))
             .toList();
-    return PlainGuards.apply(
-        new Program(
-            program.schema(), program.relations(), rules, program.outputs(), program.directives()));
+    return new Program(
+        program.schema(), program.relations(), rules, program.outputs(), program.directives());
   }
 
   /** A point that waits is left as it is, since its need bounds all that it reads. */

@@ -67,7 +67,7 @@ public final class StartGuards {
   }
 
   public static Program apply(Analysis analysis, long start) {
-    return PlainGuards.apply(new StartGuards(analysis, start).rewritten());
+    return new StartGuards(analysis, start).rewritten();
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.tallymark.analyzer.share;
 
 import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -45,17 +44,6 @@ public final class Form {
 
   public Stage stage(Schema schema) {
     return FormReader.read(bytes, schema);
-  }
-
-  /** False only if it surely does not. A constant may look the same. */
-  boolean mayNameWaitTime() {
-    byte[] call = {FormWriter.CALL, (byte) Functor.WAIT_TIME.ordinal(), 1};
-    for (int at = 0; at + call.length <= bytes.length; at++) {
-      if (Arrays.equals(bytes, at, at + call.length, call, 0, call.length)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   void write(Out out) {

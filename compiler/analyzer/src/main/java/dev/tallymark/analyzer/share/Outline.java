@@ -24,12 +24,6 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
     return bytes;
   }
 
-  /** Whether it may name the one functor that version 2 of the formats lacks. */
-  public boolean mayNameWaitTime() {
-    return remainder.filter(left -> left.form.mayNameWaitTime()).isPresent()
-        || extracts.stream().anyMatch(extract -> extract.form().mayNameWaitTime());
-  }
-
   public void write(Out out) {
     out.list(extracts, (extract, o) -> extract.form().write(o.natural(extract.send())));
     out.flag(remainder.isPresent());
