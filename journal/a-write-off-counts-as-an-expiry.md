@@ -27,7 +27,7 @@ All those answers were labeled, but nobody had asked to forget anything.
 
 **What is left.**
 
-- If tally disks are lost *before* the write-off holds, nothing records how much of the site the programs once had. Labeled answers can then still replace delivered ones. The drills excuse only that order now.
+- If tally disks are lost *before* the write-off holds, nothing records how much of the site the programs once had. [A later entry](a-site-that-no-disk-remembers-counts-as-expired-until-its-write-off.md) bounds that.
 - The drills still do not demand a delivered answer whose every copy is gone.
 - Facts that the site had sent beyond its last close are not part of the hole. A new run may go without them, under the label.
 

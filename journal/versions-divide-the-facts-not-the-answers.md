@@ -28,7 +28,7 @@ So an alert that showed its deadline was lost: 12 of 29 parcels on a real fleet,
 - **An imprecise `C` is not harmless.** `C` = `T` always qualifies, so we took the analysis's precision for a matter of cost. But a `C` inside a window gives that window two counts, or none if each version's winner has its facts on the other's side.
   The first build was exact for `bucket`, and gave `C` = `T` for calendar days and for `t / 1d`. `EndedWait` and `PeriodEnds` now solve those waits. `t - t % 1d` is still divided at `T`.
 - **Rows with no fact.** Dividing them by their stamps alone would have lost rows that the hand-over gave, as for a table of expected parcels whose grace shrinks. We considered letting every version give all such rows that were final before it began.
-  That floods subscribers with old alerts, and reads all history. The old version instead goes on for as long as the wait has shrunk. A row that a new table dates into the past is still no answer.
+  That floods subscribers with old alerts, and reads all history. The old version instead goes on for as long as the wait has shrunk. That still lost [deadlines that a table moves, and ticks that look back](an-old-version-keeps-what-the-next-would-pass-over.md).
 - **Waits that no rule bounds.** A wait for a fact's `due` left a run behind at every change, for ever, and the 64th daily table would have been refused. Asking the twins whether anything still waits is unsafe: a candidate may wait at a depot, or be between two stages.
   `EndlessRuns` instead asks an ordinary question once the stretch is closed: in which hours do these candidates' waits end? If that fails, the run just goes on.
   A program that is *deployed* with a `start` after more than 64 such tables is refused, and needs a `since`. The hand-over shared one copy of the rules between about 1,000.
