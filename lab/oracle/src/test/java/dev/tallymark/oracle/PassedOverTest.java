@@ -37,7 +37,7 @@ class PassedOverTest {
   @ValueSource(
       strings = {
         "tick($P, w), n = count : { scan{at: u}, a < u, u <= b }",
-        "slot(w), n = count : { scan{at: u}, w - $P < u, u <= w }",
+        "slot(w, n)",
         "tick($P, w), n = count : { scan{at: u}, a + 1 <= u, u < b + 1 }",
         "tick(1, w), w % $P = 0, n = count : { scan{at: u}, a < u, u <= b }",
         "tick($P, w), n = count : { last(_, u), a < u, u <= b }"
@@ -150,9 +150,9 @@ class PassedOverTest {
   private static Case report(String body, List<Event> scans, SplittableRandom random) {
     String text =
         """
-        .decl slot(w: time) .decl last(p: symbol, at: time)
+        .decl slot(w: time, n: number) .decl last(p: symbol, at: time)
         .decl o(after: time, through: time, n: number) .output o
-        slot(w) :- tick($P, w).
+        slot(w, n) :- tick($P, w), n = count : { scan{at: u}, w - $P < u, u <= w }.
         last(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 20 }.
         o(a, b, n) :- a = w - $P, b = w, %s.
         """
