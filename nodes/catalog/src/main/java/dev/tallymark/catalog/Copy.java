@@ -247,7 +247,7 @@ final class Copy {
   }
 
   private Stream<Deployment> withOriginOf(Deployment program) {
-    return fleet.programs().values().stream().filter(held -> held.origin() == program.origin());
+    return fleet.withOrigin(program.origin());
   }
 
   /** Those for which a new id would be a cure. */

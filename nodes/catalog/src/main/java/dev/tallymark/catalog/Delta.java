@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.node.fleet.NameFilter;
+import dev.tallymark.node.fleet.PagedMap;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
@@ -23,8 +24,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -101,7 +100,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         .filter(item -> item.charAt(0) == PROGRAM)
         .flatMap(item -> Stream.ofNullable(known.programs().get(item.substring(1))))
         .forEach(bodies::add);
-    return withPlansFrom(bodies);
+    return bodies.isEmpty() ? this : withPlansFrom(bodies);
   }
 
   Delta withPlansFrom(PlanBodies bodies) {
@@ -177,10 +176,11 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         patch(base.sites(), SITE, Forms::readSite),
         tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
-        patch(
-            base.programs(),
-            PROGRAM,
-            in -> sharing(held, SourceItems.complete(Deployment.read(in), items, base))),
+        PagedMap.of(
+            patch(
+                base.programs(),
+                PROGRAM,
+                in -> sharing(held, SourceItems.complete(Deployment.read(in), items, base)))),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),
@@ -313,14 +313,11 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     if (before == after) {
       return;
     }
-    var gone = new HashMap<>(before);
-    after.forEach(
-        (name, value) -> {
-          if (!value.equals(gone.remove(name))) {
-            items.put(kind + name, Forms.bytes(value, write));
-          }
-        });
-    gone.keySet().forEach(name -> items.put(kind + name, new byte[0]));
+    PagedMap.of(after)
+        .forEachChangeSince(
+            PagedMap.of(before),
+            (name, _, value) ->
+                items.put(kind + name, value == null ? new byte[0] : Forms.bytes(value, write)));
   }
 
   /** Gives back the same map if nothing of its kind was touched, so that watchers can tell. */
@@ -331,15 +328,14 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     if (touched.isEmpty()) {
       return base;
     }
-    var patched = new TreeMap<>(base);
-    touched.forEach(
-        (item, value) -> {
-          if (value.length == 0) {
-            patched.remove(item.substring(1));
-          } else {
-            patched.put(item.substring(1), read.apply(new In(value)));
-          }
-        });
-    return Collections.unmodifiableSortedMap(patched);
+    PagedMap<V> patched = PagedMap.of(base);
+    for (Map.Entry<String, byte[]> item : touched.entrySet()) {
+      String name = item.getKey().substring(1);
+      patched =
+          item.getValue().length == 0
+              ? patched.without(name)
+              : patched.with(name, read.apply(new In(item.getValue())));
+    }
+    return patched;
   }
 }

@@ -118,8 +118,8 @@ final class Ledger {
       fleet = LostChanges.notingWhatIsUndone(before, inner, fleet);
       switch (inner) {
         case Change.RemoveProgram(long id) ->
-            before.programs().values().stream()
-                .filter(program -> program.origin() == id)
+            before
+                .withOrigin(id)
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
         case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);

@@ -22,11 +22,17 @@ final class LedgerMachine implements StateMachine {
   private final RandomGenerator random;
   private final Consumer<Fleet> committed;
   private final OptionalLong doubtfulAfter;
+  private final SnapshotSchedule snapshots;
   private Ledger ledger;
 
   /** {@code doubtfulAfter} is a version after which this voter may have lost changes. */
   LedgerMachine(
-      Copy copy, RandomGenerator random, OptionalLong doubtfulAfter, Consumer<Fleet> committed) {
+      Copy copy,
+      RandomGenerator random,
+      OptionalLong doubtfulAfter,
+      SnapshotSchedule snapshots,
+      Consumer<Fleet> committed) {
+    this.snapshots = snapshots;
     this.doubtfulAfter = doubtfulAfter;
     this.random = random;
     this.copy = copy;
@@ -44,6 +50,7 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public Object runOperation(long index, Object operation) {
+    snapshots.applied(index, ((byte[]) operation).length);
     var in = new In((byte[]) operation);
     var outcome = Catalog.Outcome.ALREADY_SO;
     switch (in.octet()) {
@@ -83,11 +90,14 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunks) {
-    chunks.accept(ledger.save(copy.genesis()));
+    byte[] saved = ledger.save(copy.genesis());
+    snapshots.taken(index, saved.length);
+    chunks.accept(saved);
   }
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
+    snapshots.taken(index, ((byte[]) chunks.getFirst()).length);
     ledger = Ledger.restore(copy.genesis(), (byte[]) chunks.getFirst());
     committed.accept(ledger.fleet());
   }
@@ -102,6 +112,7 @@ final class LedgerMachine implements StateMachine {
             copy,
             random,
             OptionalLong.empty(),
+            new SnapshotSchedule(),
             fleet -> fleet.programs().values().forEach(plans::add));
     if (image.snapshot().index() > 0) {
       replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));

@@ -27,8 +27,6 @@ import org.slf4j.LoggerFactory;
 
 /** A member of the Raft group. It is deaf to Raft until it has been through {@link Rejoin}. */
 final class Voter implements Transport {
-  /** Few, because an entry can hold a whole program, and a rejoin sends them all. */
-  static final int SNAPSHOT_EVERY = 32;
 
   private static final long ASK_AGAIN_MILLIS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -39,9 +37,9 @@ final class Voter implements Transport {
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(4)
           .setLeaderElectionTimeoutMillis(500 * Turns.SPEED)
-          .setCommitCountToTakeSnapshot(SNAPSHOT_EVERY)
+          .setCommitCountToTakeSnapshot(SnapshotSchedule.MOST_ENTRIES)
           .setMaxPendingLogEntryCount(1024)
-          .setAppendEntriesRequestBatchSize(SNAPSHOT_EVERY)
+          .setAppendEntriesRequestBatchSize(SnapshotSchedule.FEWEST_ENTRIES)
           .setTransferSnapshotsFromFollowersEnabled(false)
           .setRaftNodeReportPublishPeriodSecs(3600)
           .build();
@@ -55,6 +53,7 @@ final class Voter implements Transport {
   private final Store store;
   private final RaftForms forms;
   private final Wire wire;
+  private final SnapshotSchedule snapshots = new SnapshotSchedule();
   private final Rejoin rejoin;
 
   /** Requests that Raft is working on, so that a resent one does not take another log entry. */
@@ -108,6 +107,7 @@ final class Voter implements Transport {
     if (leader.equals(node.getLocalEndpoint())) {
       if (underWay.add(request.id())) {
         turns.take(() -> submit(node, request));
+        snapshotIfDue(node);
       }
     } else if (from.equals(request.origin())) {
       host.network().send((String) leader.getId(), Topic.CATALOG, request.encode());
@@ -196,6 +196,7 @@ final class Voter implements Transport {
                     copy,
                     host.random(),
                     survey.doubtfulAfter(),
+                    snapshots,
                     fleet -> turns.whenDurable(() -> learn(fleet))))
             .build();
     raft = node;
@@ -222,12 +223,19 @@ final class Voter implements Transport {
         if (node != null) {
           RaftMessage message = forms.read(from, in);
           turns.take(() -> node.handle(message));
+          snapshotIfDue(node);
           checkAlive(node);
         }
       }
       case ASK -> rejoin.asked(from, in);
       case TELL -> rejoin.told(from, in);
       case HELLO, PART -> {}
+    }
+  }
+
+  private void snapshotIfDue(RaftNode node) {
+    if (snapshots.isDue()) {
+      turns.take(node::takeSnapshot);
     }
   }
 

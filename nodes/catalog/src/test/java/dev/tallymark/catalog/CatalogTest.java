@@ -220,7 +220,7 @@ class CatalogTest {
     for (Machine<Catalog> voter : cluster.tallies) {
       assertThat(
               voter.disk().items().keySet().stream().filter(key -> key[0] == Space.RAFT.ordinal()))
-          .hasSizeLessThan(Voter.SNAPSHOT_EVERY + 10);
+          .hasSizeLessThan(SnapshotSchedule.FEWEST_ENTRIES + 10);
     }
   }
 
@@ -230,7 +230,7 @@ class CatalogTest {
     String source = "x".repeat(2 << 20);
     var outcomes = new ArrayList<Outcome>();
     // Refused ones are in the log too, which makes it longer than a message can be.
-    for (int i = 0; i < Voter.SNAPSHOT_EVERY - 8; i++) {
+    for (int i = 0; i < SnapshotSchedule.FEWEST_ENTRIES - 8; i++) {
       outcomes.add(
           cluster.propose(
               cluster.tallies.getFirst(), new Change.AddProgram("p" + i, source, 0, true)));

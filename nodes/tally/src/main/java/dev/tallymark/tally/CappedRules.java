@@ -54,10 +54,11 @@ final class CappedRules {
   record Findings(List<Suspended> broken, List<Change.ChargeGuesses> charges) {}
 
   Findings in(Fleet fleet) {
-    guesses.keySet().removeIf(fleet.removed()::test);
     if (fleet.blinding().caps().isEmpty()) {
+      guesses.clear();
       return new Findings(List.of(), List.of());
     }
+    guesses.keySet().removeIf(fleet.removed()::test);
     var areAdmins = new HashMap<String, Boolean>();
     for (Bearer bearer : fleet.tokens().values()) {
       areAdmins.merge(bearer.name(), bearer.isAdmin(), Boolean::logicalOr);

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +50,12 @@ final class Plans {
   private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
   private final BorrowedOutputs borrowed;
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
+
+  // Touched on the compiler's thread only.
+  private @Nullable Fleet loaded;
+
+  /** The names of the programs whose plans are still to be loaded, or cannot all run. */
+  private final Set<String> unsettled = new TreeSet<>();
 
   /**
    * {@code replacing} is given new plans, by id, for all programs whose stored ones cannot run.
@@ -134,16 +142,32 @@ final class Plans {
     }
   }
 
+  /** Loads the plans that are new, and returns the programs that have one which cannot run. */
+  private List<Deployment> load(Fleet fleet) {
+    (loaded == null ? fleet.programs().values() : fleet.programsNotIn(loaded))
+        .forEach(program -> unsettled.add(program.name()));
+    loaded = fleet;
+    unsettled.removeIf(
+        name ->
+            !(fleet.programs().get(name) instanceof Deployment program)
+                || program.runs().filter(run -> of(run).unusable().isPresent()).toList().isEmpty());
+    return unsettled.stream().map(name -> requireNonNull(fleet.programs().get(name))).toList();
+  }
+
   private void compile(Fleet fleet, Consumer<Fleet> compiled) {
-    plans.keySet().removeIf(fleet.removed()::test);
+    if (loaded == null || !fleet.onlyAddsProgramsTo(loaded)) {
+      plans.keySet().removeIf(fleet.removed()::test);
+    }
+    List<Deployment> troubled = load(fleet);
     var replacements = new TreeMap<Long, CompiledProgram>();
-    for (Deployment program : fleet.restartable().toList()) {
+    for (Deployment program : troubled.stream().flatMap(Deployment::restartable).toList()) {
       of(program)
           .unusable()
           .flatMap(Planned.Unusable::replacement)
           .ifPresent(plan -> replacements.put(program.id(), plan));
     }
-    boolean someAreUnusable = fleet.runs().anyMatch(run -> !of(run).knowsOutputs());
+    boolean someAreUnusable =
+        troubled.stream().flatMap(Deployment::runs).anyMatch(run -> !of(run).knowsOutputs());
     CappedRules.Findings forbidden = cappedRules.in(fleet);
     node.after(
         0,

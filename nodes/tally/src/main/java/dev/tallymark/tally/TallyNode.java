@@ -58,7 +58,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * A tally node: a twin for each lane of the shards that the catalog places on it, and a copy of all
@@ -344,11 +343,7 @@ public final class TallyNode implements Tally {
             .orElseThrow();
     long disk = Math.min(diskQuotaBytes, host.disk().scratch().roomBytes());
     Kennel pool = requireNonNull(pools.get(lane));
-    Set<Long> suspended =
-        fleet.programs().values().stream()
-            .filter(program -> suspended(program).isPresent())
-            .map(Deployment::id)
-            .collect(Collectors.toSet());
+    Set<Long> suspended = answers.suspendedIds();
     return new FleetProfile(
         sites.profiles(),
         (double) mostShards / fleet.shards().size(),

@@ -137,7 +137,7 @@ final class FeedThread implements Readers {
   private void take(News news) {
     if (run != null && (run.term != news.term || news.head.isEmpty() || hasOldSchema(run))) {
       run.end();
-      if (news.fleet.inLane(setup.lane()).programs().isEmpty()) {
+      if (!news.fleet.hasRunsIn(setup.lane())) {
         Space.dropRemoved(
             host.disk(), Space.FEED.key(setup.lane()).toBytes(), news.fleet.removed());
       }

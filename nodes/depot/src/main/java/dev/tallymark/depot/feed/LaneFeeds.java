@@ -165,7 +165,7 @@ public final class LaneFeeds {
     if (fleet.version() != version) {
       version = fleet.version();
       busy.clear();
-      fleet.runs().forEach(run -> busy.add(run.priority()));
+      Lane.BY_PRIORITY.stream().filter(fleet::hasRunsIn).forEach(busy::add);
     }
     boolean closed = log.lastCloseEnd() != closeEnd && log.lastCloseEnd() <= log.committed();
     closeEnd = closed ? log.lastCloseEnd() : closeEnd;

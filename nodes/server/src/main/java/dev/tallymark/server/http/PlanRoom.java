@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramTotal;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.tally.Tally;
@@ -22,6 +23,9 @@ final class PlanRoom {
 
   private static final int PARTS_FOR_ONE_ASKER = 16;
   private static final int PARTS_FOR_QUESTIONS = 12;
+
+  private static final ProgramTotal PLAN_BYTES =
+      new ProgramTotal(program -> program.runs().mapToLong(PlanRoom::bytesOf).sum());
 
   /** A plan that this node has accepted, and that the catalog may not have yet. */
   private record Pending(String author, long bytes) {}
@@ -105,8 +109,13 @@ final class PlanRoom {
   }
 
   private static Room roomAsProgram(Fleet fleet, String author, long heapBytes) {
-    return Room.of(heapBytes, PARTS_FOR_ONE_AUTHOR, PARTS_FOR_ALL)
-        .less(fleet.runs().toList(), author);
+    Room whole = Room.of(heapBytes, PARTS_FOR_ONE_AUTHOR, PARTS_FOR_ALL);
+    return new Room(
+        whole.own - PLAN_BYTES.ofAuthor(fleet, author), whole.all - PLAN_BYTES.of(fleet));
+  }
+
+  private static long bytesOf(Deployment run) {
+    return run.options().plan().map(StoredPlan::unpackedBytes).orElse(0);
   }
 
   /** In bytes of encoded plans, for one author and for all. */
@@ -120,7 +129,7 @@ final class PlanRoom {
       long ownLeft = own;
       long allLeft = all;
       for (Deployment run : runs) {
-        long bytes = run.options().plan().map(StoredPlan::unpackedBytes).orElse(0);
+        long bytes = bytesOf(run);
         allLeft -= bytes;
         ownLeft -= run.author().equals(author) ? bytes : 0;
       }

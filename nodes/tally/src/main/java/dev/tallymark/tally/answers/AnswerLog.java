@@ -478,13 +478,17 @@ final class AnswerLog {
   void setSuspended(Optional<String> reason) {
     suspended = reason;
     if (reason.isPresent()) {
+      clerk.suspended.add(origin);
       save();
+    } else {
+      clerk.suspended.remove(origin);
     }
     wake();
   }
 
   void remove() {
     removed = true;
+    clerk.suspended.remove(origin);
     tail.discard();
     wake();
   }

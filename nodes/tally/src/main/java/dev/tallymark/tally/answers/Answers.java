@@ -257,6 +257,13 @@ public final class Answers {
     return Optional.ofNullable(byOrigin.get(program.origin())).flatMap(AnswerLog::suspended);
   }
 
+  public Set<Long> suspendedIds() {
+    return clerk.suspended.stream()
+        .flatMap(fleet::withOrigin)
+        .map(Deployment::id)
+        .collect(Collectors.toSet());
+  }
+
   /** Whether no twin of some shard goes on with this run. */
   public boolean hasStopped(Deployment run) {
     return in(run.priority()).stopped(run.id()).isPresent()

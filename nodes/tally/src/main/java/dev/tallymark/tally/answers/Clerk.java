@@ -38,6 +38,10 @@ final class Clerk {
   final DeliveryQueue deliveries;
   final Recent recent = new Recent();
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
+
+  /** The origins of the logs whose programs are suspended. */
+  final Set<Long> suspended = new LinkedHashSet<>();
+
   private final LinkedHashSet<Tail> dirty = new LinkedHashSet<>();
   private final Clock clock;
   private final Supplier<OptionalLong> sitesTime;

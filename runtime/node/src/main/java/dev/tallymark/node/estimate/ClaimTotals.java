@@ -4,8 +4,10 @@ import dev.tallymark.node.estimate.Footprint.Claim;
 import dev.tallymark.node.estimate.Footprint.Size;
 import dev.tallymark.node.fleet.Lane;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -15,7 +17,9 @@ final class ClaimTotals {
   /** Equal claims that were estimated at different times may differ by up to this factor. */
   private static final double SAME_RATIO = 1.3;
 
-  private final List<Claim> own = new ArrayList<>();
+  /** The sums of the claims that are on no arrangement, by their home. */
+  private final Map<OptionalInt, Claim> own = new LinkedHashMap<>();
+
   private final Map<String, Claim> shared = new TreeMap<>();
 
   /** Returns the claims that ask for more than was claimed already. */
@@ -23,7 +27,7 @@ final class ClaimTotals {
     var added = new ArrayList<Claim>();
     for (Claim claim : footprint.claims()) {
       if (claim.arrangement().isEmpty()) {
-        own.add(claim);
+        own.merge(claim.home(), claim, ClaimTotals::sum);
         added.add(claim);
         continue;
       }
@@ -39,8 +43,24 @@ final class ClaimTotals {
     return added;
   }
 
+  ClaimTotals copy() {
+    var copy = new ClaimTotals();
+    copy.own.putAll(own);
+    copy.shared.putAll(shared);
+    return copy;
+  }
+
+  private static Claim sum(Claim one, Claim other) {
+    return new Claim(
+        one.arrangement(),
+        one.home(),
+        one.caughtUp().plus(other.caughtUp(), 1),
+        one.dayLater().plus(other.dayLater(), 1),
+        "");
+  }
+
   List<Claim> claims() {
-    return Stream.concat(own.stream(), shared.values().stream()).toList();
+    return Stream.concat(own.values().stream(), shared.values().stream()).toList();
   }
 
   /** What one tally node has to hold of these claims. */

@@ -4,9 +4,12 @@ import dev.tallymark.node.Kennel;
 import dev.tallymark.node.estimate.Footprint.Claim;
 import dev.tallymark.node.estimate.Footprint.Size;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +36,14 @@ public final class Reservations {
   /** It has been accepted here, and catalogs before that version do not have it. */
   private record Hold(Lane lane, Footprint footprint, long since, long untilVersion) {}
 
+  /** The claims of the programs that count in this room. */
+  private record Counted(TallyRoom room, ClaimTotals totals) {}
+
   private final CostConstants costs;
   private final LongSupplier steadyMillis;
   private final Map<Long, Footprint> deployed = new HashMap<>();
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
+  private final Map<Lane, Counted> countedByLane = new EnumMap<>(Lane.class);
   private double traffic;
 
   public Reservations(CostConstants costs, LongSupplier steadyMillis) {
@@ -87,28 +94,53 @@ public final class Reservations {
     if (facts > traffic * STALE_RATIO || facts < traffic / STALE_RATIO) {
       traffic = facts;
       deployed.clear();
+      countedByLane.clear();
     }
-    deployed.keySet().removeIf(room.fleet().removed()::test);
-    var totals = new ClaimTotals();
-    for (Deployment program : room.fleet().programs().values()) {
-      if (room.counts(program.priority()) && !room.suspended().contains(program.id())) {
-        totals.add(
-            program.priority(),
-            deployed.computeIfAbsent(
-                program.id(), _ -> measure.apply(room.plans().apply(program))));
-      }
-    }
+    Counted counted = count(room, measure);
+    countedByLane.put(room.lane(), counted);
+    Fleet fleet = counted.room.fleet();
+    ClaimTotals totals = counted.totals.copy();
     holds.values().removeIf(hold -> steadyMillis.getAsLong() - hold.since > HOLD_MILLIS);
     holds.forEach(
         (name, hold) -> {
-          if (room.fleet().version() < hold.untilVersion
+          if (fleet.version() < hold.untilVersion
               && room.counts(hold.lane)
-              && !room.fleet().programs().containsKey(name)
+              && !fleet.programs().containsKey(name)
               && !room.applicant().equals(Optional.of(name))) {
             totals.add(hold.lane, hold.footprint);
           }
         });
     return totals;
+  }
+
+  /** Goes on from the last count if programs have only been added. A maximum cannot be undone. */
+  private Counted count(TallyRoom room, Function<Planned, Footprint> measure) {
+    if (countedByLane.remove(room.lane()) instanceof Counted last
+        && last.room.suspended().equals(room.suspended())) {
+      if (last.room.fleet().version() > room.fleet().version()) {
+        return last; // another thread has overtaken this one
+      }
+      if (last.room.fleet().programsNotIn(room.fleet()).isEmpty()) {
+        return add(
+            room.fleet().programsNotIn(last.room.fleet()), new Counted(room, last.totals), measure);
+      }
+    }
+    deployed.keySet().removeIf(room.fleet().removed()::test);
+    return add(room.fleet().programs().values(), new Counted(room, new ClaimTotals()), measure);
+  }
+
+  private Counted add(
+      Collection<Deployment> programs, Counted counted, Function<Planned, Footprint> measure) {
+    TallyRoom room = counted.room;
+    for (Deployment program : programs) {
+      if (room.counts(program.priority()) && !room.suspended().contains(program.id())) {
+        counted.totals.add(
+            program.priority(),
+            deployed.computeIfAbsent(
+                program.id(), _ -> measure.apply(room.plans().apply(program))));
+      }
+    }
+    return counted;
   }
 
   private static Optional<String> check(

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * When each {@link Resource} was last changed, and which names have held a program. {@link
@@ -61,9 +60,11 @@ public record ChangeStamps(SortedMap<String, Stamp> stamps, NameFilter usedNames
         change instanceof Change.ByCaller asked
             ? asked.precondition().flatMap(precondition -> precondition.callOf(inner))
             : Optional.empty();
-    var next = new TreeMap<>(held.stamps);
-    changed.forEach(resource -> next.put(resource.key(), new Stamp(after.version(), reign, call)));
-    return new ChangeStamps(Collections.unmodifiableSortedMap(next), held.usedNames).putInto(after);
+    PagedMap<Stamp> next = PagedMap.of(held.stamps);
+    for (Resource resource : changed) {
+      next = next.with(resource.key(), new Stamp(after.version(), reign, call));
+    }
+    return new ChangeStamps(next, held.usedNames).putInto(after);
   }
 
   private ChangeStamps afterRemoval(Fleet before, Fleet after) {
@@ -71,15 +72,17 @@ public record ChangeStamps(SortedMap<String, Stamp> stamps, NameFilter usedNames
     if (removed.isEmpty()) {
       return this;
     }
-    var left = new TreeMap<>(stamps);
-    removed.forEach(resource -> left.remove(resource.key()));
+    PagedMap<Stamp> left = PagedMap.of(stamps);
+    for (Resource resource : removed) {
+      left = left.without(resource.key());
+    }
     NameFilter names = usedNames;
     for (String name : before.revisions().removed().versions().keySet()) {
       if (!after.revisions().removed().versions().containsKey(name)) {
         names = names.with(name);
       }
     }
-    return new ChangeStamps(Collections.unmodifiableSortedMap(left), names);
+    return new ChangeStamps(left, names);
   }
 
   private Fleet putInto(Fleet fleet) {

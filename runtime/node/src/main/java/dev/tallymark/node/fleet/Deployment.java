@@ -244,6 +244,11 @@ public record Deployment(
         Stream.concat(Stream.of(currentRun()), previousRun().stream()), earlierRuns().stream());
   }
 
+  /** What can be evaluated afresh by its id: itself, and each run of an earlier version. */
+  public Stream<Deployment> restartable() {
+    return Stream.concat(Stream.of(this), earlierRuns().stream());
+  }
+
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */
   public long mark() {
     return id ^ reign;

@@ -3,9 +3,7 @@ package dev.tallymark.node.fleet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -13,11 +11,11 @@ import java.util.TreeMap;
  * room that running programs leave. They count against nobody's quota.
  */
 final class EndedVersions {
-  private final SortedMap<String, Deployment> programs;
+  private PagedMap<Deployment> programs;
   private long excess;
 
   private EndedVersions(Fleet fleet, long excess) {
-    programs = new TreeMap<>(fleet.programs());
+    programs = fleet.programs();
     this.excess = excess;
   }
 
@@ -26,19 +24,18 @@ final class EndedVersions {
    * the oldest of the author whose history is largest, so that nobody can push out another's.
    */
   static Fleet makeRoom(Fleet fleet) {
-    long total = fleet.programs().values().stream().mapToLong(ProgramQuota::size).sum();
+    long total = ProgramQuota.SIZE.of(fleet);
     if (total <= ProgramQuota.TOTAL) {
       return fleet;
     }
     var ended = new EndedVersions(fleet, total - ProgramQuota.TOTAL);
     ended.forgetExpired(fleet.retention().expiredThrough());
     ended.forgetLargest();
-    return fleet.with(
-        fleet.version(), Collections.unmodifiableSortedMap(ended.programs), fleet.revisions());
+    return fleet.with(fleet.version(), ended.programs, fleet.revisions());
   }
 
   private void forgetExpired(long expiredThrough) {
-    for (Deployment program : List.copyOf(programs.values())) {
+    for (Deployment program : programs.values()) {
       Versions versions = program.options().versions();
       int ended = versions.ended().size();
       int count = 0;
@@ -79,7 +76,7 @@ final class EndedVersions {
   private long forget(Deployment program, int count) {
     Versions before = program.options().versions();
     Versions after = before.withoutOldest(count);
-    programs.put(program.name(), program.with(program.options().withVersions(after)));
+    programs = programs.with(program.name(), program.with(program.options().withVersions(after)));
     return before.size() - after.size();
   }
 }

@@ -2,8 +2,9 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.analyzer.share.Form;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -11,18 +12,26 @@ import java.util.stream.Stream;
  * author can search for such a pair, and a twin would then give the tuples of one to the other.
  */
 final class ExtractIds {
+  private static final PagedMap.Summary<Deployment, Map<Long, List<Form>>> FORMS_BY_ID =
+      page ->
+          page.stream()
+              .flatMap(ExtractIds::formsOf)
+              .distinct()
+              .collect(Collectors.groupingBy(Form::id));
+
   private ExtractIds() {}
 
   /** Whether the change brings an extract that has the id of a different one. */
   static boolean collide(Fleet before, Fleet after) {
-    Map<Long, Form> brought = new HashMap<>();
-    for (Deployment program : after.programsNotIn(before)) {
-      formsOf(program).forEach(form -> brought.put(form.id(), form));
-    }
-    return !brought.isEmpty()
-        && Stream.concat(before.programs().values().stream(), after.programs().values().stream())
-            .flatMap(ExtractIds::formsOf)
-            .anyMatch(form -> !brought.getOrDefault(form.id(), form).equals(form));
+    return after.programsNotIn(before).stream()
+        .flatMap(ExtractIds::formsOf)
+        .anyMatch(form -> hasAnotherWithIdOf(before, form) || hasAnotherWithIdOf(after, form));
+  }
+
+  private static boolean hasAnotherWithIdOf(Fleet fleet, Form form) {
+    return fleet.programs().summaries(FORMS_BY_ID).stream()
+        .flatMap(page -> page.getOrDefault(form.id(), List.of()).stream())
+        .anyMatch(other -> !other.equals(form));
   }
 
   private static Stream<Form> formsOf(Deployment program) {

@@ -1,15 +1,11 @@
 package dev.tallymark.node.fleet;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +23,7 @@ public record Fleet(
     SortedMap<String, Site> sites,
     List<String> tallies,
     List<List<String>> shards,
-    SortedMap<String, Deployment> programs,
+    PagedMap<Deployment> programs,
     SortedMap<String, Bearer> tokens,
     Retention retention,
     SchemaChanges schema,
@@ -49,7 +45,7 @@ public record Fleet(
         sites,
         tallies,
         shards,
-        programs,
+        PagedMap.of(programs),
         tokens,
         retention,
         SchemaChanges.NONE,
@@ -94,7 +90,7 @@ public record Fleet(
         sites,
         tallies,
         shards,
-        running,
+        PagedMap.of(running),
         tokens,
         retention,
         schema,
@@ -178,29 +174,22 @@ public record Fleet(
    * of an earlier version counts as a program.
    */
   public Fleet inLane(Lane lane) {
-    var own = new TreeMap<>(programs);
-    own.replaceAll(
-        (_, program) ->
-            program
-                .previousRun()
-                .filter(run -> run.priority() == lane)
-                .orElseGet(program::currentRun));
-    for (Deployment program : programs.values()) {
-      program.earlierRuns().forEach(run -> own.put(run.name() + "#" + run.id(), run));
-    }
-    own.values().removeIf(program -> program.priority() != lane);
     return new Fleet(
         version,
         sites,
         tallies,
         shards,
-        own,
+        ProgramIndex.inLane(programs, lane),
         tokens,
         retention,
         schema,
         blinding,
         revisions,
         membership);
+  }
+
+  public boolean hasRunsIn(Lane lane) {
+    return !ProgramIndex.inLane(programs, lane).isEmpty();
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */
@@ -215,44 +204,50 @@ public record Fleet(
 
   /** What can be evaluated afresh by its id: each program, and each run of an earlier version. */
   public Stream<Deployment> restartable() {
-    return programs.values().stream()
-        .flatMap(program -> Stream.concat(Stream.of(program), program.earlierRuns().stream()));
+    return programs.values().stream().flatMap(Deployment::restartable);
   }
 
   /** Whether no item can have come and gone since then. One change may take several versions. */
   public boolean directlyFollows(Fleet older) {
     long gap = version - older.version;
-    return gap == 1 || (gap > 1 && runs().filter(run -> run.id() > older.version).count() == gap);
+    return gap == 1
+        || (gap > 1
+            && programsNotIn(older).stream()
+                    .flatMap(Deployment::runs)
+                    .filter(run -> run.id() > older.version)
+                    .count()
+                == gap);
   }
 
-  /** Its programs that the other lacks. One quick pass, since versions share most of them. */
+  /** The program with this id, or the run of an earlier version. */
+  Optional<Deployment> withId(long id) {
+    return ProgramIndex.near(programs, ProgramIndex.IDS, id)
+        .flatMap(Deployment::restartable)
+        .filter(held -> held.id() == id)
+        .findFirst();
+  }
+
+  public Stream<Deployment> withOrigin(long origin) {
+    return ProgramIndex.near(programs, ProgramIndex.ORIGINS, origin)
+        .filter(held -> held.origin() == origin);
+  }
+
+  /** Its programs that the other lacks. It visits few of those that the two versions share. */
   public List<Deployment> programsNotIn(Fleet other) {
     var lacking = new ArrayList<Deployment>();
-    Iterator<Map.Entry<String, Deployment>> others = other.programs.entrySet().iterator();
-    Map.Entry<String, Deployment> theirs = others.hasNext() ? others.next() : null;
-    for (Map.Entry<String, Deployment> own : programs.entrySet()) {
-      while (theirs != null
-          && !own.equals(theirs)
-          && theirs.getKey().compareTo(own.getKey()) <= 0) {
-        theirs = others.hasNext() ? others.next() : null;
-      }
-      if (own.equals(theirs)) {
-        theirs = others.hasNext() ? others.next() : null;
-      } else {
-        lacking.add(own.getValue());
-      }
-    }
+    programs.forEachChangeSince(
+        other.programs, (_, _, own) -> Optional.ofNullable(own).ifPresent(lacking::add));
     return lacking;
   }
 
   /** Tests whether the program with an id is gone, rather than running or not yet heard of. */
   public LongPredicate removed() {
-    return gone(Deployment::id);
+    return gone(ProgramIndex.IDS);
   }
 
   /** The same for an origin, which a resumed program keeps. */
   public LongPredicate removedOrigins() {
-    return gone(Deployment::origin);
+    return gone(ProgramIndex.ORIGINS);
   }
 
   /** Whether there have been changes since then, and each has added a program. */
@@ -261,8 +256,8 @@ public record Fleet(
         && version - older.version == programs.size() - older.programs.size();
   }
 
-  private LongPredicate gone(Function<Deployment, Long> name) {
-    Set<Long> held = runs().map(name).collect(Collectors.toSet());
+  private LongPredicate gone(PagedMap.Summary<Deployment, long[]> numbers) {
+    LongSet held = ProgramIndex.all(programs, numbers);
     return program -> program <= version && !held.contains(program);
   }
 }

@@ -14,6 +14,10 @@ public final class PlanBodies {
         .forEach(plan -> byDigest.put(plan, complete(plan)));
   }
 
+  public boolean isEmpty() {
+    return byDigest.isEmpty();
+  }
+
   StoredPlan complete(StoredPlan plan) {
     return byDigest.get(plan) instanceof StoredPlan known && known.bytes() > plan.bytes()
         ? known

@@ -1,7 +1,6 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.share.Outline;
-import java.util.function.ToLongFunction;
 
 /**
  * How much of the catalog each author may fill. Sizes are in characters. The total is bounded so
@@ -32,32 +31,34 @@ public final class ProgramQuota {
               + " have %d, and the room above %d is for admins, up to %d.")
           .formatted(PER_AUTHOR, TOTAL_FOR_LARGE_AUTHORS, SMALL_AUTHOR, TOTAL_FOR_ANALYSTS, TOTAL);
 
-  private record Usage(long own, long total) {}
+  /** With the versions that have ended. */
+  static final ProgramTotal SIZE = new ProgramTotal(ProgramQuota::size);
+
+  private static final ProgramTotal RUNNING_SIZE = new ProgramTotal(ProgramQuota::runningSize);
 
   private ProgramQuota() {}
 
   /** A change that does not make the programs larger is always allowed. */
   static boolean allows(Change.Caller caller, Fleet before, Fleet after) {
-    return allows(caller, before, after, ProgramQuota::runningSize);
+    return allows(caller, before, after, RUNNING_SIZE);
   }
 
   /** The same, where versions that have ended count too. */
   static boolean allowsWithHistory(Change.Caller caller, Fleet before, Fleet after) {
-    return allows(caller, before, after, ProgramQuota::size);
+    return allows(caller, before, after, SIZE);
   }
 
   /** For a change that no caller asked for, such as running old versions again. */
   static boolean allowsTheFleetItself(Fleet before, Fleet after) {
-    long total = usage(after, "", ProgramQuota::runningSize).total;
-    return total <= TOTAL_FOR_RECOVERY
-        || total <= usage(before, "", ProgramQuota::runningSize).total;
+    long total = RUNNING_SIZE.of(after);
+    return total <= TOTAL_FOR_RECOVERY || total <= RUNNING_SIZE.of(before);
   }
 
   private static boolean allows(
-      Change.Caller caller, Fleet before, Fleet after, ToLongFunction<Deployment> measure) {
-    Usage usage = usage(after, caller.name(), measure);
-    return usage.total <= limit(caller, usage.own)
-        || usage.total <= usage(before, caller.name(), measure).total;
+      Change.Caller caller, Fleet before, Fleet after, ProgramTotal measure) {
+    long total = measure.of(after);
+    return total <= limit(caller, measure.ofAuthor(after, caller.name()))
+        || total <= measure.of(before);
   }
 
   private static long limit(Change.Caller caller, long own) {
@@ -68,17 +69,6 @@ public final class ProgramQuota {
       return 0;
     }
     return own > SMALL_AUTHOR ? TOTAL_FOR_LARGE_AUTHORS : TOTAL_FOR_ANALYSTS;
-  }
-
-  private static Usage usage(Fleet fleet, String author, ToLongFunction<Deployment> measure) {
-    long own = 0;
-    long total = 0;
-    for (Deployment program : fleet.programs().values()) {
-      long size = measure.applyAsLong(program);
-      total += size;
-      own += program.author().equals(author) ? size : 0;
-    }
-    return new Usage(own, total);
   }
 
   private static long runningSize(Deployment program) {

@@ -25,6 +25,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static final int MAX_PROGRAMS = 50_000;
 
+  private static final ProgramTotal SOURCE_CHARS =
+      new ProgramTotal(program -> size(program.source(), program.outline()));
+
   public static Transition of(Fleet fleet, Change change) {
     return of(fleet, change, 0);
   }
@@ -132,9 +135,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   private static boolean isOverfull(Fleet fleet) {
-    long used =
-        fleet.programs().values().stream().mapToLong(p -> size(p.source(), p.outline())).sum();
-    return used > MAX_SOURCE_CHARS || fleet.programs().size() > MAX_PROGRAMS;
+    return SOURCE_CHARS.of(fleet) > MAX_SOURCE_CHARS || fleet.programs().size() > MAX_PROGRAMS;
   }
 
   private static Transition addProgram(Fleet fleet, Change.AddProgram add, long reign) {
@@ -166,21 +167,20 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition removeProgram(Fleet fleet, long id) {
     long version = fleet.version() + 1;
-    var programs = new TreeMap<>(fleet.programs());
+    PagedMap<Deployment> programs = fleet.programs();
     Revisions revisions = fleet.revisions();
-    for (Deployment program : fleet.programs().values()) {
-      if (program.origin() == id) {
-        programs.remove(program.name());
-        revisions = revisions.withRemoved(program.name(), version);
-      }
+    for (Deployment program : fleet.withOrigin(id).toList()) {
+      programs = programs.without(program.name());
+      revisions = revisions.withRemoved(program.name(), version);
     }
     return programs.size() < fleet.programs().size()
-        ? changed(fleet.with(version, Collections.unmodifiableSortedMap(programs), revisions))
+        ? changed(fleet.with(version, programs, revisions))
         : unchanged(fleet, true);
   }
 
   private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume, long reign) {
-    return withId(fleet, resume.id())
+    return fleet
+        .withId(resume.id())
         .map(
             held ->
                 evaluateAfresh(
@@ -189,7 +189,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   private static Transition replanProgram(Fleet fleet, Change.ReplanProgram replan, long reign) {
-    return withId(fleet, replan.id())
+    return fleet
+        .withId(replan.id())
         .filter(held -> !held.options().plan().equals(Optional.of(replan.compiled().plan())))
         .map(
             held ->
@@ -204,7 +205,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   private static Transition setPriority(Fleet fleet, Change.SetPriority set, long reign) {
-    return withId(fleet, set.id())
+    return fleet
+        .withId(set.id())
         .filter(held -> held.priority() != set.priority())
         .map(held -> evaluateAfresh(fleet, held, held.quotas(), moved(held, set), reign))
         .orElse(unchanged(fleet, true));
@@ -229,22 +231,18 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   private static Transition endPreviousRun(Fleet fleet, long id) {
-    return withId(fleet, id)
+    return fleet
+        .withId(id)
         .filter(held -> held.previousRun().isPresent())
         .map(
             held ->
                 withPrograms(
                     fleet,
-                    with(
-                        fleet.programs(),
-                        held.name(),
-                        held.with(held.options().withPrevious(Optional.empty())))))
+                    fleet
+                        .programs()
+                        .with(
+                            held.name(), held.with(held.options().withPrevious(Optional.empty())))))
         .orElse(unchanged(fleet, true));
-  }
-
-  /** The program with this id, or the run of an earlier version. */
-  private static Optional<Deployment> withId(Fleet fleet, long id) {
-    return fleet.restartable().filter(held -> held.id() == id).findFirst();
   }
 
   private static Transition evaluateAfresh(
@@ -269,10 +267,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
         whole.earlierRuns().stream().map(run -> run.id() == held.id() ? program : run).toList();
     return withPrograms(
         fleet,
-        with(
-            fleet.programs(),
-            held.name(),
-            whole.id() == held.id() ? program : whole.withEarlierRuns(earlier)));
+        fleet
+            .programs()
+            .with(held.name(), whole.id() == held.id() ? program : whole.withEarlierRuns(earlier)));
   }
 
   private static Transition skipVersions(Fleet fleet, long after) {
@@ -384,7 +381,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     return changed(fleet.with(fleet.version() + 1, next));
   }
 
-  private static Transition withPrograms(Fleet fleet, SortedMap<String, Deployment> programs) {
+  private static Transition withPrograms(Fleet fleet, PagedMap<Deployment> programs) {
     return changed(
         new Fleet(
             fleet.version() + 1,

@@ -1,11 +1,9 @@
 package dev.tallymark.node.fleet;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the changes that give programs new versions make of a fleet. */
@@ -47,7 +45,7 @@ final class VersionChanges {
       }
       revisions = revisions.with(table);
     }
-    var programs = new TreeMap<>(fleet.programs());
+    PagedMap<Deployment> programs = fleet.programs();
     var ids = new AtomicLong(fleet.version());
     for (Change.Schedule schedule : change.schedules()) {
       Deployment draft = schedule.draft();
@@ -58,13 +56,10 @@ final class VersionChanges {
               instanceof Deployment next)) {
         return Transition.unchanged(fleet, false);
       }
-      programs.put(next.name(), next);
+      programs = programs.with(next.name(), next);
     }
     return Transition.changed(
-        fleet.with(
-            Math.max(ids.get(), fleet.version() + 1),
-            Collections.unmodifiableSortedMap(programs),
-            revisions));
+        fleet.with(Math.max(ids.get(), fleet.version() + 1), programs, revisions));
   }
 
   /** Adds a program whose runs have yet to be given their ids. */
@@ -74,34 +69,32 @@ final class VersionChanges {
         .filter(_ -> knowsItsTables(draft, fleet.revisions()))
         .flatMap(_ -> numbered(draft, List.of(), fleet, ids, reign))
         .map(
-            program -> {
-              var programs = new TreeMap<>(fleet.programs());
-              programs.put(program.name(), program);
-              return Transition.changed(
-                  fleet.with(
-                      ids.get(), Collections.unmodifiableSortedMap(programs), fleet.revisions()));
-            })
+            program ->
+                Transition.changed(
+                    fleet.with(
+                        ids.get(),
+                        fleet.programs().with(program.name(), program),
+                        fleet.revisions())))
         .orElse(Transition.unchanged(fleet, false));
   }
 
   static Transition endRuns(Fleet fleet, List<Long> ids) {
     var ended = new HashSet<>(ids);
-    var programs = new TreeMap<>(fleet.programs());
-    programs.replaceAll(
-        (_, program) ->
-            program.earlierRuns().stream().noneMatch(run -> ended.contains(run.id()))
-                ? program
-                : program.withEarlierRuns(
-                    program.earlierRuns().stream()
-                        .filter(run -> !ended.contains(run.id()))
-                        .toList()));
-    return programs.equals(fleet.programs())
-        ? Transition.unchanged(fleet, true)
-        : Transition.changed(
-            fleet.with(
-                fleet.version() + 1,
-                Collections.unmodifiableSortedMap(programs),
-                fleet.revisions()));
+    PagedMap<Deployment> programs = fleet.programs();
+    boolean changed = false;
+    for (long id : ids) {
+      if (fleet.withId(id).map(Deployment::name).map(programs::get).orElse(null)
+              instanceof Deployment program
+          && program.earlierRuns().stream().anyMatch(run -> run.id() == id)) {
+        List<Deployment> left =
+            program.earlierRuns().stream().filter(run -> !ended.contains(run.id())).toList();
+        programs = programs.with(program.name(), program.withEarlierRuns(left));
+        changed = true;
+      }
+    }
+    return changed
+        ? Transition.changed(fleet.with(fleet.version() + 1, programs, fleet.revisions()))
+        : Transition.unchanged(fleet, true);
   }
 
   /** A program that was planned before a table came would read the wrong one. */

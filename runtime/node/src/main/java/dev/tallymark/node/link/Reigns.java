@@ -2,6 +2,7 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PagedMap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What a node means by its programs' ids: the {@linkplain Deployment#reign reign} of each, as runs.
@@ -19,21 +21,21 @@ public record Reigns(NavigableMap<Long, Long> byFirstId) {
 
   /** All of a fleet's programs of one reign have ids in this range. */
   public record Span(long reign, long first, long last) {
+    private static final PagedMap.Summary<Deployment, List<Span>> OF_PAGE =
+        page -> joined(page.stream().map(one -> new Span(one.reign(), one.id(), one.id())));
+
     public static List<Span> of(Fleet fleet) {
-      var ranges = new TreeMap<Long, long[]>();
-      long reign = 0;
-      long[] range = null;
-      for (Deployment program : fleet.programs().values()) {
-        if (range == null || reign != program.reign()) {
-          reign = program.reign();
-          range = ranges.computeIfAbsent(reign, _ -> new long[] {Long.MAX_VALUE, 0});
-        }
-        range[0] = Math.min(range[0], program.id());
-        range[1] = Math.max(range[1], program.id());
-      }
-      return ranges.entrySet().stream()
-          .map(one -> new Span(one.getKey(), one.getValue()[0], one.getValue()[1]))
-          .toList();
+      return joined(fleet.programs().summaries(OF_PAGE).stream().flatMap(List::stream));
+    }
+
+    private static List<Span> joined(Stream<Span> spans) {
+      var byReign = new TreeMap<Long, Span>();
+      spans.forEach(span -> byReign.merge(span.reign, span, Span::including));
+      return List.copyOf(byReign.values());
+    }
+
+    private Span including(Span other) {
+      return new Span(reign, Math.min(first, other.first), Math.max(last, other.last));
     }
   }
 
