@@ -26,6 +26,15 @@ final class Herald {
   private static final long TURN_MILLIS = 300;
   private static final long MAX_RETRY_MILLIS = 2_000;
   private static final int FAREWELLS = 10;
+
+  // While programs are only added, each depot's node hears of them less and less often, down to
+  // this.
+  private static final long OWNER_REST_MILLIS = 250;
+  private static final long STANDBY_REST_MILLIS = 2_000;
+
+  /** A burst has ended if no change comes for this long after a rest. */
+  private static final long QUIET_MILLIS = 500;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Nodes with the same need are sent the same message. */
@@ -38,9 +47,21 @@ final class Herald {
     private long due = NEVER;
     private int unanswered;
     private boolean takesPages;
+    private long longestRest;
+    private long rest;
+    private long restsUntil = Long.MIN_VALUE;
 
     Hearer(int turn) {
       this.turn = turn;
+    }
+
+    /** It has been told of new programs, and of nothing else. */
+    void beginRest(long now) {
+      rest =
+          now - QUIET_MILLIS > restsUntil + turn * TURN_MILLIS
+              ? 0
+              : Math.min(2 * rest + ROUND_MILLIS, longestRest);
+      restsUntil = now + rest * (1 + turn);
     }
 
     /** Otherwise it is only asked: it may have the news from elsewhere, or be down. */
@@ -55,6 +76,11 @@ final class Herald {
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
   private Map<String, Site> sitesKnown = Map.of();
   private List<String> talliesKnown = List.of();
+  private Fleet known;
+
+  /** The last version that did more than add programs. */
+  private long urgentVersion;
+
   private long lastRound;
   private long nextRound = NEVER;
 
@@ -62,6 +88,7 @@ final class Herald {
     this.offers = offers;
     this.host = host;
     this.copy = copy;
+    known = copy.fleet();
     lastRound = now() - ROUND_MILLIS;
     copy.watch(_ -> changed());
     changed();
@@ -113,13 +140,24 @@ final class Herald {
   @SuppressWarnings("ReferenceEquality") // most changes leave the very same map of sites
   private void changed() {
     Fleet fleet = copy.fleet();
+    urgentVersion = fleet.onlyAddsProgramsTo(known) ? urgentVersion : fleet.version();
+    known = fleet;
     if (fleet.sites() != sitesKnown || !fleet.tallies().equals(talliesKnown)) {
       sitesKnown = fleet.sites();
       talliesKnown = fleet.tallies();
       fleet.tallies().forEach(this::include);
-      fleet.sites().values().forEach(site -> site.nodes().forEach(this::include));
+      fleet.sites().values().forEach(this::includeSite);
     }
     roundAt(now());
+  }
+
+  private void includeSite(Site site) {
+    for (String node : site.nodes()) {
+      include(node);
+      if (audience.get(node) instanceof Hearer hearer) {
+        hearer.longestRest = node.equals(site.owner()) ? OWNER_REST_MILLIS : STANDBY_REST_MILLIS;
+      }
+    }
   }
 
   private void include(String node) {
@@ -172,7 +210,15 @@ final class Herald {
         hearer.due =
             hearer.has == UNHEARD || hearer.isSentNews() ? now : now + hearer.turn * TURN_MILLIS;
       }
+      boolean mayRest = hearer.has >= urgentVersion && hearer.unanswered == 0;
+      if (mayRest && now < hearer.restsUntil) {
+        soonest = Math.min(soonest, hearer.restsUntil);
+        continue;
+      }
       if (hearer.due <= now) {
+        if (mayRest) {
+          hearer.beginRest(now);
+        }
         String node = entry.getKey();
         boolean isTally = copy.isTally(node);
         byte[] body =
