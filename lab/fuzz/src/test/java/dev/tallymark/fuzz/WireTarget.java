@@ -8,6 +8,7 @@ import dev.tallymark.depot.pair.PairDecoder;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
@@ -173,6 +174,7 @@ public final class WireTarget {
   private static void reply(Reply message) {
     switch (message) {
       case Reply.Open open -> Order.decode(open.have());
+      case Reply.Amend amend -> Amendment.decode(amend.change());
       case Reply.Ack ack -> Pace.decode(ack.terms());
       case Reply.Durable durable -> Saved.decode(durable.saved());
     }

@@ -34,14 +34,14 @@ import org.slf4j.LoggerFactory;
 final class ShardThread {
   private static final Logger LOG = LoggerFactory.getLogger(ShardThread.class);
 
-  /**
-   * A change of programs opens a new flow from every depot, so changes that come fast are joined.
-   */
-  private static final long FOLLOW_MILLIS = 200;
+  /** A change of programs is a message to every depot, so changes that come fast are joined. */
+  private static final long FOLLOW_MILLIS = 20;
+
+  private static final long BURST_MILLIS = 200;
 
   /**
    * While changes keep coming the wait doubles, up to this much for each depot. Otherwise the
-   * depots of a large fleet would do little but open flows until a burst of deploys had ended.
+   * depots of a large fleet would do little but amend flows until a burst of deploys had ended.
    */
   private static final long MILLIS_A_DEPOT = 5;
 
@@ -49,8 +49,6 @@ final class ShardThread {
   private static final long QUIET_MILLIS = 1_000;
 
   private static final long LONGEST_FOLLOW_MILLIS = 3_000;
-
-  private static final long OPENING_LOOK_MILLIS = 20;
 
   private final Host host;
   private final LaneShard shard;
@@ -169,11 +167,7 @@ final class ShardThread {
     if (newest == null) {
       return;
     }
-    // Otherwise changes that come faster than a depot replies would starve the running programs.
-    if (twin().filter(Twin::isOpeningFlows).isPresent()) {
-      following.within(OPENING_LOOK_MILLIS);
-      return;
-    }
+
     Fleet own = newest.inLane(shard.lane());
     if (berth == null) {
       berth = build.apply(own);
@@ -183,7 +177,7 @@ final class ShardThread {
     newest = null;
     long now = host.clock().steadyMillis();
     long longest =
-        Math.clamp(own.sites().size() * MILLIS_A_DEPOT, FOLLOW_MILLIS, LONGEST_FOLLOW_MILLIS);
+        Math.clamp(own.sites().size() * MILLIS_A_DEPOT, BURST_MILLIS, LONGEST_FOLLOW_MILLIS);
     followMillis =
         now > followDue + QUIET_MILLIS ? FOLLOW_MILLIS : Math.min(2 * followMillis, longest);
     followDue = now + followMillis;

@@ -17,10 +17,12 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -75,7 +78,9 @@ final class Feed {
 
   private final Map<TwinName, LogReader> readers = new LinkedHashMap<>();
 
-  /** For each flow, the programs that did not run here when it was opened on an expired log. */
+  /**
+   * For each flow, the programs that did not run here when they were ordered from an expired log.
+   */
   private final Map<TwinName, List<Long>> unjudged = new LinkedHashMap<>();
 
   /** Where the log started when the parts last looked. */
@@ -233,7 +238,7 @@ final class Feed {
     flowsAreBusy = false;
     parts().work();
     unjudged.entrySet().stream()
-        .filter(flow -> flow.getValue().stream().anyMatch(id -> parts().running(id) != null))
+        .filter(flow -> !admitLate(flow.getKey(), flow.getValue()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::restart);
@@ -241,6 +246,20 @@ final class Feed {
     if (backfills.fill() || linksHaveMore) {
       fillAgain(0);
     }
+  }
+
+  /**
+   * Judges those of a flow's programs that have begun to run, and says whether all can be served.
+   */
+  private boolean admitLate(TwinName twin, List<Long> programs) {
+    LogReader reader = Objects.requireNonNull(readers.get(twin));
+    for (long id : programs) {
+      if (parts().running(id) instanceof Program program && !reader.admitLate(program)) {
+        return false;
+      }
+    }
+    programs.removeIf(id -> parts().running(id) != null);
+    return true;
   }
 
   private void fillAgain(long millis) {
@@ -335,6 +354,7 @@ final class Feed {
       }
     }
     readers.keySet().retainAll(twins);
+    unjudged.keySet().retainAll(twins);
     Link.keepOnly(
         links,
         twins,
@@ -372,13 +392,12 @@ final class Feed {
       if (!mayServe(twin, order)) {
         return Optional.empty();
       }
-      orders.put(twin, order);
-
       Admission admission = Admission.of(order, log, parts());
       if (!admission.servable()) {
         return Optional.empty();
       }
-      unjudged.put(twin, admission.unknown());
+      orders.put(twin, order);
+      unjudged.put(twin, new ArrayList<>(admission.unknown()));
       var reader =
           new LogReader(
                   log, parts(), twin.shard(), order.having(admission.have()), Feed.this::fillAgain)
@@ -386,6 +405,37 @@ final class Feed {
               .countingIn(traffic.apply(order));
       readers.put(twin, reader);
       return Optional.of(reader);
+    }
+
+    @Override
+    public boolean amend(byte[] change) {
+      Amendment amendment = Amendment.decode(change);
+      Order joining = amendment.joining();
+      if (!(readers.get(twin) instanceof LogReader reader) || !mayServe(twin, joining)) {
+        return false;
+      }
+      Admission admission = Admission.of(joining, log, parts());
+      if (!admission.servable()) {
+        return false;
+      }
+      Order order = amendment.applyTo(Objects.requireNonNull(orders.get(twin)));
+      orders.put(twin, order);
+      List<Long> unknown = Objects.requireNonNull(unjudged.get(twin));
+      unknown.removeAll(amendment.leavingPrograms());
+      unknown.addAll(admission.unknown());
+      long now = host.clock().steadyMillis();
+      reader.amend(
+          new Amendment(
+              joining.having(admission.have()),
+              amendment.leavingPrograms(),
+              amendment.leavingRows()),
+          ProgramSet.of(order.programs()),
+          now);
+      reader
+          .takingOverAt(handOvers.earliestIn(admission.have().withUsual(Reach.START)), now)
+          .countingIn(traffic.apply(order));
+      turn.within(0);
+      return true;
     }
 
     @Override

@@ -47,11 +47,6 @@ public final class LaneFeeds {
   private static final int DEPOTS_PER_MILLI = 10;
   private static final long MAX_HEAD_START_MILLIS = 60;
 
-  /** Following the catalog visits every program, so deploys are joined, by 1 ms for so many. */
-  private static final int PROGRAMS_PER_MILLI = 20;
-
-  private static final long MAX_FOLLOW_MILLIS = 200;
-
   private final Clock clock;
   private final Catalog catalog;
   private final Log log;
@@ -66,12 +61,11 @@ public final class LaneFeeds {
 
   private final Map<Lane, Alarm> alarms = new EnumMap<>(Lane.class);
 
-  private final Alarm following;
   private final Predicate<Fleet> hasKey;
   private ReplyListener overhearing = (_, _, _) -> {};
   private BooleanSupplier held = () -> false;
   private Fleet fleet;
-  private long followDue = Long.MIN_VALUE;
+
   private long version = -1;
   private long closeEnd;
   private long term;
@@ -112,8 +106,7 @@ public final class LaneFeeds {
     }
     host.network().listen(Topic.FLOW_REPLY, this::receive);
     fleet = catalog.current();
-    following = new Alarm(clock, this::followCatalog);
-    catalog.watch(this::catalogChanged);
+    catalog.watch(_ -> followCatalog());
     committed.watch(this::changed);
   }
 
@@ -133,20 +126,10 @@ public final class LaneFeeds {
     return of(lane);
   }
 
-  private void catalogChanged(Fleet newer) {
-    if (newer.onlyAddsProgramsTo(fleet) && clock.steadyMillis() < followDue) {
-      following.by(followDue);
-    } else {
-      followCatalog();
-    }
-  }
-
   private void followCatalog() {
     if (catalog.current().version() != fleet.version()) {
       fleet = catalog.current();
-      followDue =
-          clock.steadyMillis()
-              + Math.min(fleet.programs().size() / PROGRAMS_PER_MILLI, MAX_FOLLOW_MILLIS);
+
       changed();
     }
   }

@@ -5,10 +5,12 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.feed.Pack.Stray;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,7 +62,7 @@ final class LogReader implements Outlink.Cursor {
   private Pace pace = Pace.FREE;
   private byte[] terms = Pace.FREE.encode();
 
-  /** Entries before this one are old. It never goes back, since strays stay stuck behind it. */
+  /** Entries before this one are old. Strays stay stuck behind it until a hand-over. */
   private long recent = Long.MIN_VALUE;
 
   /** Where a backfill has just left some of the programs, until they have joined the pack. */
@@ -100,9 +102,41 @@ final class LogReader implements Outlink.Cursor {
    * would end as far behind, so this flow walks the programs from where that one left them.
    */
   LogReader takingOverAt(long position, long now) {
-    handedOverAt = position;
-    handOverDue = now + HAND_OVER_MILLIS;
+    if (position < Long.MAX_VALUE) {
+      handedOverAt = Math.min(handedOverAt, position);
+      handOverDue = now + HAND_OVER_MILLIS;
+      recent = Math.min(recent, position);
+      pack.unpark();
+    }
     return this;
+  }
+
+  /** {@code ordered} are all the flow's programs from now on. */
+  void amend(Amendment amendment, ProgramSet ordered, long now) {
+    Order joining = amendment.joining();
+    if (!joining.programs().stream().allMatch(pack::isOrdered)) {
+      trail.forget();
+    }
+    pack.amend(ordered, joining, amendment.leavingPrograms());
+    rows.amend(joining.rows(), amendment.leavingRows());
+    rows.follow(pace.rows());
+    sealer.amended(now, joining.programs().stream().allMatch(id -> parts.running(id) != null));
+  }
+
+  /**
+   * Judges a program that has begun to run here since it was ordered, as {@link Admission} would
+   * have. False if it lacks facts that have expired.
+   */
+  boolean admitLate(Program program) {
+    if (!pack.isOrdered(program.id())) {
+      return true;
+    }
+    if (!(pack.stray(program.id()) instanceof Stray stray)
+        || stray.position < program.servedFrom()) {
+      return false;
+    }
+    pack.moveForward(stray, log.start());
+    return true;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ final class Pack {
     /** Whether it has been moved past the entries that are before its {@code since}. */
     boolean placed;
 
-    /** Whether it will never move in this flow, and so is not visited again. */
+    /** Whether only a backfill can move it, and so is not visited again. */
     boolean parked;
 
     Stray(long program, long position, boolean placed) {
@@ -45,7 +46,7 @@ final class Pack {
     }
   }
 
-  private final ProgramSet programs;
+  private ProgramSet programs;
 
   private final Long2ObjectMap<Stray> strays = new Long2ObjectOpenHashMap<>();
   private final TreeMap<Long, List<Stray>> straysAt = new TreeMap<>();
@@ -66,6 +67,54 @@ final class Pack {
     for (long program : order.have().listed().intersection(programs)) {
       place(new Stray(program, have.of(program).position(), false));
     }
+  }
+
+  /**
+   * Takes the programs that the flow has now. Those of the order are strays at its places, unless
+   * the flow has taken them further.
+   */
+  void amend(ProgramSet ordered, Order joining, ProgramSet leaving) {
+    var displaced = new HashSet<Stray>();
+    var placed = new ArrayList<Stray>();
+    for (long program : leaving) {
+      Optional.ofNullable(strays.remove(program)).ifPresent(displaced::add);
+    }
+    Coverage.Cursor have = joining.have().cursor();
+    for (long program : joining.programs()) {
+      long at = have.of(program).position();
+      if (!isOrdered(program)) {
+        placed.add(new Stray(program, at, false));
+      } else if (stray(program) instanceof Stray behind && behind.position < at) {
+        displaced.add(behind);
+        placed.add(new Stray(program, at, false));
+      }
+    }
+    unfile(displaced);
+    programs = ordered;
+    placed.forEach(this::place);
+  }
+
+  void moveForward(Stray stray, long to) {
+    if (stray.position < to) {
+      unfile(Set.of(stray));
+      place(new Stray(stray.program, to, false));
+    }
+  }
+
+  /** Gives the strays that only a backfill could move another look. */
+  void unpark() {
+    List<Stray> all = parkedAt.values().stream().flatMap(List::stream).toList();
+    parkedAt.clear();
+    parked = 0;
+    for (Stray stray : all) {
+      stray.parked = false;
+      file(stray);
+    }
+    stir();
+  }
+
+  ProgramSet strayIds() {
+    return ProgramSet.of(strays.keySet());
   }
 
   /** Rises whenever a stray comes, goes, moves or is placed. */
@@ -179,6 +228,17 @@ final class Pack {
 
   void stir() {
     stuck.clear();
+  }
+
+  private void unfile(Set<Stray> gone) {
+    if (!gone.isEmpty()) {
+      for (TreeMap<Long, List<Stray>> groups : List.of(straysAt, parkedAt)) {
+        groups.values().forEach(group -> group.removeIf(gone::contains));
+        groups.values().removeIf(List::isEmpty);
+      }
+      parked -= (int) gone.stream().filter(stray -> stray.parked).count();
+      revision++;
+    }
   }
 
   private void place(Stray stray) {

@@ -45,7 +45,7 @@ final class PackSummary {
       coverage =
           Coverage.listing(
               Reach.START,
-              reaches.isEmpty() ? ProgramSet.NONE : pack.programs(),
+              reaches.isEmpty() ? ProgramSet.NONE : pack.strayIds(),
               id -> pack.stray(id) instanceof Pack.Stray one ? reaches.get(one.position) : null);
     }
     return coverage.withUsual(Sealer.reach(log, usual));
@@ -62,7 +62,7 @@ final class PackSummary {
       behindKey = key;
       // Until a new program has been placed, nobody can tell how far behind it is.
       backfilling =
-          pack.programs()
+          pack.strayIds()
               .filter(
                   id ->
                       pack.stray(id) instanceof Pack.Stray one

@@ -89,6 +89,12 @@ final class RowChunks {
     return target;
   }
 
+  void remove(Target target) {
+    if (target.projection.isGuarded()) {
+      guarded.remove(Guard.of(target.projection.spec()), target);
+    }
+  }
+
   /** Whether a chunk can be sent to these targets without reading the log. */
   boolean isProjected(long position, int firstFact, List<Target> targets) {
     if (!(works.unclaimed().find(new ChunkName(firstFact), position) instanceof Chunk chunk)) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.node.link.RowOrder;
@@ -14,6 +15,8 @@ import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -75,15 +78,39 @@ final class RowFeed {
     chunks = new RowChunks(works, shard);
     prefetch = new RowPrefetch(works);
     convoy = works.rowConvoy().join();
+    amend(order, ProgramSet.NONE);
+  }
+
+  /** An arrangement that it has already goes on from the further of its two places. */
+  void amend(RowOrder joining, ProgramSet leaving) {
+    leaving.forEach(this::remove);
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
-    for (RowOrder.Wanted wanted : order.arrangements()) {
-      long position = order.have().of(wanted.id()).position();
+    for (RowOrder.Wanted wanted : joining.arrangements()) {
+      long position = joining.have().of(wanted.id()).position();
       if (position <= log.start()) {
         position = Math.max(log.start(), firstFor.computeIfAbsent(wanted.since(), log::firstFor));
       }
-      join(new Place(position, 0), List.of(new Cursor(chunks.add(wanted), wanted.limit())));
+      var ordered = new Place(position, 0);
+      Place place = remove(wanted.id()).filter(own -> own.compareTo(ordered) > 0).orElse(ordered);
+      join(place, List.of(new Cursor(chunks.add(wanted), wanted.limit())));
     }
+  }
+
+  /** Returns where the arrangement was, if it was here. */
+  private Optional<Place> remove(long id) {
+    for (Map.Entry<Place, List<Cursor>> group : groups.entrySet()) {
+      for (Cursor cursor : group.getValue()) {
+        if (cursor.id == id) {
+          Place place = group.getKey();
+          chunks.remove(cursor.target);
+          group.getValue().remove(cursor);
+          groups.remove(place, List.of());
+          return Optional.of(place);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** The arrangements that lack facts which this log no longer has (I8). */

@@ -52,6 +52,12 @@ final class Sealer {
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
   private long undefinedSeen;
+  private boolean current;
+  private long amendments;
+
+  /** When the twin must hear that its last amendment has been made. */
+  private long confirmationDue = Long.MAX_VALUE;
+
   private long tracedClose = Long.MIN_VALUE;
 
   Sealer(CommittedLog log, Parts parts, Pack pack, RowFeed rows, LongConsumer again) {
@@ -84,6 +90,13 @@ final class Sealer {
     strayPassedPromise |= promise;
   }
 
+  /** If the depot has yet to hear of a new program, that mostly takes only a moment. */
+  void amended(long now, boolean allRun) {
+    amendments++;
+    current = false;
+    confirmationDue = allRun ? now : now + STRAY_MILLIS;
+  }
+
   /** Seals if there is news. Programs before {@code recent} are far behind. */
   void look(Outflow flow, long now, long recent) {
     if (!pressing && now < lookDue) {
@@ -94,13 +107,14 @@ final class Sealer {
     ProgramSet backfilling = summary.backfilling(recent);
     boolean late = pack.size() > 0 && pack.position() < recent;
     lookDue = now + pack.unparkedCount() / PROGRAMS_A_MILLI;
-    boolean current =
-        (sealed != null && sealed.current())
+    current =
+        current
             || (!rows.isBefore(log.length()) && awaitedBefore(log.length()).findAny().isEmpty());
     List<Suspended> suspended =
         parts.suspended().stream().filter(one -> pack.isOrdered(one.program())).toList();
     if (sealed == null
         || passedPromise
+        || isConfirmationDue(now)
         || straysAreDue(now)
         || oldRowsAreDue(now)
         || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
@@ -125,13 +139,15 @@ final class Sealer {
               holding,
               suspended,
               undefined,
-              rows.claim(pack.position(), recent));
+              rows.claim(pack.position(), recent),
+              amendments);
       // The rows may pass a close a turn before the pack, and that seal is not the pack's.
       if (passedPromise && sealed.coverage().usual().horizon() > tracedClose) {
         tracedClose = sealed.coverage().usual().horizon();
         parts.traceSeal(tracedClose);
       }
       sealedAt = now;
+      confirmationDue = Long.MAX_VALUE;
       moved = false;
       passedPromise = false;
       strayPassedPromise = false;
@@ -141,6 +157,13 @@ final class Sealer {
       // No further entry may come, and a drain waits for the end of the log.
       again.accept(sealedAt + POSITION_SEAL_MILLIS - now);
     }
+  }
+
+  private boolean isConfirmationDue(long now) {
+    if (now < confirmationDue && confirmationDue < Long.MAX_VALUE) {
+      again.accept(confirmationDue - now);
+    }
+    return now >= confirmationDue;
   }
 
   private boolean straysAreDue(long now) {

@@ -30,6 +30,11 @@ final class Trail {
     to = position + 1;
   }
 
+  /** The twin has a new program, which has had none of that. */
+  void forget() {
+    from = to;
+  }
+
   void withhold(SharedExtract extract, long position) {
     withheld.merge(extract, position, Math::max);
   }

@@ -82,7 +82,7 @@ public final class RowIntake {
     this.store = store;
   }
 
-  /** Changes whenever an arrangement comes or goes. The flows must then be ordered anew. */
+  /** Changes whenever an arrangement comes or goes. The flows' orders must then be amended. */
   public long generation() {
     return generation;
   }
@@ -90,25 +90,33 @@ public final class RowIntake {
   /** For a flow that is being opened. */
   public RowOrder order(String depot) {
     heldClaims.remove(depot);
-    frontier.ordered(depot, store.greatestId());
+    ordered(depot, store.greatestId());
+    return new RowOrder(wanted(), frontier.coverage(depot));
+  }
+
+  /** From now on the depot's seals speak of the arrangements up to this id. */
+  public void ordered(String depot, long greatestId) {
+    frontier.ordered(depot, greatestId);
+  }
+
+  /** What is about to be ordered. */
+  public List<RowOrder.Wanted> wanted() {
     store
         .all()
         .forEach(one -> one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one)));
-    return new RowOrder(
-        store.all().stream()
-            .map(
-                one ->
-                    new RowOrder.Wanted(
-                        one.id,
-                        one.spec(),
-                        store.orderedFloor(one),
-                        one.backfill.limit(),
-                        readers.of(one)))
-            .toList(),
-        frontier.coverage(depot));
+    return store.all().stream()
+        .map(
+            one ->
+                new RowOrder.Wanted(
+                    one.id,
+                    one.spec(),
+                    store.orderedFloor(one),
+                    one.backfill.limit(),
+                    readers.of(one)))
+        .toList();
   }
 
-  /** To be called before the flows are opened again for other programs or arrangements. */
+  /** To be called before other programs or arrangements are ordered. */
   public void listReaders() {
     readers = RowReaders.of(store.all());
   }

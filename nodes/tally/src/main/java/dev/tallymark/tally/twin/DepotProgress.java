@@ -52,15 +52,34 @@ final class DepotProgress {
 
   /** The twin now runs these programs, and has nothing of the log for those that are fresh. */
   void follow(ProgramSet programs, ProgramSet fresh) {
-    coverage = coverage.retain(programs).with(fresh, Reach.START);
+    coverage = following(coverage, programs, fresh);
+    claimed = following(claimed, programs, fresh);
+    behind = behind.intersection(programs);
+    stranded = stranded.intersection(programs);
+    hasClaim = false;
+  }
+
+  private static Coverage following(Coverage before, ProgramSet programs, ProgramSet fresh) {
+    return before.retain(programs).with(fresh, Reach.START);
+  }
+
+  /** The programs that a backfill has taken further than the live flow has. */
+  ProgramSet aheadOfLiveFlow() {
+    Coverage.Cursor all = coverage.cursor();
+    Coverage.Cursor live = claimed.cursor();
+    return coverage.listed().filter(program -> all.of(program).isAfter(live.of(program)));
+  }
+
+  /** Until the live flow has heard where those are, its seals do not show who needs a backfill. */
+  void forgetStranded() {
+    stranded = ProgramSet.NONE;
     hasClaim = false;
   }
 
   /** The live flow is being opened, with every program where it now is. */
   void opened() {
     claimed = coverage;
-    stranded = ProgramSet.NONE;
-    hasClaim = false;
+    forgetStranded();
   }
 
   /** Whether a seal of the live flow goes no further back than the last. */

@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -13,6 +14,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowPace;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
@@ -91,6 +93,8 @@ final class DepotSource implements Inlink.Receiver {
   interface Owner {
     ProgramSet programs();
 
+    Subscriptions subscriptions();
+
     Reigns reigns();
 
     OptionalLong keyFingerprint();
@@ -114,7 +118,7 @@ final class DepotSource implements Inlink.Receiver {
    */
   private static final long UNSERVED_PATIENCE_MILLIS = 15_000;
 
-  /** New orders wait no longer than this for a depot to seal the flow of the last. */
+  /** An opening that is out of date waits no longer than this for its depot. */
   private static final long LONGEST_OPENING_MILLIS = 20_000;
 
   /** A depot greets a twin every two seconds for as long as it serves a backfill. */
@@ -133,13 +137,15 @@ final class DepotSource implements Inlink.Receiver {
   private boolean current;
   private boolean heard;
 
+  /** Whether the depot has yet to answer the last opening. */
+  private boolean isOpening;
+
   /** The end of the last close ahead for which a checkpoint has been asked. */
   private long hurriedFor;
 
-  /** When it was first given an order that it has not answered. */
-  private OptionalLong orderedAt = OptionalLong.empty();
+  private FlowOrder order = new FlowOrder(Subscriptions.NONE);
 
-  /** Until then, another order would end its flow before that had carried anything. */
+  /** Until then, another opening would end its flow before that had carried anything. */
   private long undisturbedUntil = Long.MIN_VALUE;
 
   private long passPatienceMillis = FIRST_PASS_PATIENCE_MILLIS;
@@ -273,31 +279,76 @@ final class DepotSource implements Inlink.Receiver {
         .allMatch(stream -> coverage().usual().mark(stream).through() == Time.FOR_EVER);
   }
 
+  /**
+   * The twin has other programs or arrangements, and nothing of the log for those {@code added}.
+   */
   void reorder(ProgramSet added) {
     context.refusals.forget(depot);
     progress.follow(context.owner.programs(), added);
     current &= added.isEmpty();
+    if (link != null && order.mayNameAnyOf(added)) {
+      link.reopen(); // its seals would count what those programs have lost
+    } else {
+      updateOrder();
+    }
+  }
+
+  /** A pass of a backfill has ended, and the live flow is to go on from where that left off. */
+  void handOver() {
+    progress.forgetStranded();
+    order.oweHandOver();
+    updateOrder();
+  }
+
+  void reopen() {
+    context.refusals.forget(depot);
     if (link != null) {
       link.reopen();
     }
   }
 
-  /** Its flow has been opened anew for other programs or arrangements. */
-  void noteOrder() {
-    if (heard && orderedAt.isEmpty()) {
-      orderedAt = OptionalLong.of(now());
-      undisturbedUntil = now() + LONGEST_OPENING_MILLIS;
+  private void updateOrder() {
+    if (link == null || fenced) {
+      return;
+    }
+    if (!link.isOpen()) {
+      if (wantsNewOpening()) {
+        link.reopen();
+      }
+    } else if (order.mayAmend() && order.differsFrom(context.owner.subscriptions())) {
+      Amendment amendment = amendmentTo(context.owner.subscriptions());
+      link.amend(order.amend(context.owner.subscriptions()), amendment.encode());
     }
   }
 
-  /** Whether its newest flow has yet to run for as long as it took to open. */
-  boolean isOpening() {
-    return now() < undisturbedUntil && link != null && !fenced && !isSilent();
+  private Amendment amendmentTo(Subscriptions wanted) {
+    Subscriptions.Changes changes = wanted.since(order.confirmed());
+    ProgramSet joining =
+        order.owesHandOver() ? changes.added().union(progress.aheadOfLiveFlow()) : changes.added();
+    ProgramSet rows = ProgramSet.of(changes.rows().stream().map(RowOrder.Wanted::id).toList());
+    var rowOrder = new RowOrder(changes.rows(), context.rows.coverage(depot).retain(rows));
+    return new Amendment(orderOf(joining, rowOrder), changes.removed(), changes.removedRows());
   }
 
-  private void orderAnswered() {
-    orderedAt.ifPresent(at -> undisturbedUntil = Math.min(undisturbedUntil, now() + (now() - at)));
-    orderedAt = OptionalLong.empty();
+  /** Orders some of the twin's programs, each from where it is. */
+  Order orderOf(ProgramSet programs, RowOrder rows) {
+    return new Order(
+            programs,
+            context.owner.reigns(),
+            coverage().retain(programs),
+            context.furthest.of(depot),
+            rows)
+        .requiringKey(context.owner.keyFingerprint())
+        .underSchema(context.schemas.digests());
+  }
+
+  /**
+   * Otherwise changes that come faster than the depot replies would starve the running programs.
+   */
+  @Override
+  public boolean wantsNewOpening() {
+    return (now() >= undisturbedUntil || isSilent())
+        && (order.owesHandOver() || !order.confirmed().equals(context.owner.subscriptions()));
   }
 
   /** How long a pass of a backfill may be silent before it is given up. */
@@ -317,15 +368,11 @@ final class DepotSource implements Inlink.Receiver {
   public byte[] have() {
     progress.opened();
     codec = new ClaimCodec();
-    return new Order(
-            context.owner.programs(),
-            context.owner.reigns(),
-            coverage(),
-            context.furthest.of(depot),
-            context.rows.order(depot))
-        .requiringKey(context.owner.keyFingerprint())
-        .underSchema(context.schemas.digests())
-        .encode();
+    // The first change takes the place of an opening at once, since the depot may be refusing that.
+    undisturbedUntil = heard && isOpening ? now() + LONGEST_OPENING_MILLIS : Long.MIN_VALUE;
+    isOpening = true;
+    order = new FlowOrder(context.owner.subscriptions());
+    return orderOf(context.owner.programs(), context.rows.order(depot)).encode();
   }
 
   @Override
@@ -335,7 +382,8 @@ final class DepotSource implements Inlink.Receiver {
 
   @Override
   public void expired(List<Long> refused, long keptFrom) {
-    orderAnswered();
+    isOpening = false;
+    undisturbedUntil = Long.MIN_VALUE;
     List<Long> readers = context.rows.programsRefused(refused, keptFrom);
     if (readers.isEmpty()) {
       context.receiver.moved();
@@ -368,7 +416,7 @@ final class DepotSource implements Inlink.Receiver {
   public void sealed(byte[] bytes) {
     DepotClaim claim;
     try {
-      claim = context.checked(codec.decode(bytes));
+      claim = ofRunningPrograms(context.checked(codec.decode(bytes)));
       context.require(
           progress.couldClaim(claim, context.owner.programs().size()),
           "a depot's seals never go back");
@@ -390,9 +438,12 @@ final class DepotSource implements Inlink.Receiver {
       context.furthest.heardClose();
     }
     progress.claimed(claim, context.owner.programs().size(), now());
+    if (order.isHandingOver()) {
+      progress.forgetStranded();
+    }
     Coverage coverage = coverage();
     heard = true;
-    orderAnswered();
+    isOpening = false;
     context.furthest.heard(depot, coverage.usual().point());
     context.refusals.forget(depot);
     current |= claim.current();
@@ -408,6 +459,21 @@ final class DepotSource implements Inlink.Receiver {
       context.receiver.stranded(depot);
     }
     context.owner.covered(coverage, onlyHistory);
+    updateOrder();
+  }
+
+  /** Notes which order a seal speaks of. It says nothing of the programs that came later (I3). */
+  private DepotClaim ofRunningPrograms(DepotClaim claim) {
+    context.require(
+        order.couldCount(claim.amendments()), "a depot makes only the amendments that it was sent");
+    if (order.sealed(claim.amendments())) {
+      link().amended();
+      context.rows.ordered(depot, order.confirmed().lastArrangement());
+    }
+    Subscriptions.Changes since = context.owner.subscriptions().since(order.confirmed());
+    return since.added().isEmpty() && since.removed().isEmpty()
+        ? claim
+        : claim.forPrograms(context.owner.programs(), since.added());
   }
 
   @Override

@@ -82,6 +82,10 @@ final class Frontier implements DepotSource.Owner {
   private Fleet fleet;
   private @Nullable Roster roster;
   private long rowsOrdered;
+  private Subscriptions subscriptions = Subscriptions.NONE;
+
+  /** The generation of the arrangements that they list, unless they are out of date anyway. */
+  private OptionalLong rowsSubscribed = OptionalLong.empty();
 
   /** The close that took effect last, until the twin has done all that it allows. */
   private long lastClose = Time.NEVER;
@@ -146,8 +150,8 @@ final class Frontier implements DepotSource.Owner {
       ProgramSet added = running.without(programs);
       programs = running;
       remarks.retain(running::contains);
+      rowsSubscribed = OptionalLong.empty();
       sources.values().forEach(source -> source.reorder(added));
-      sources.values().forEach(DepotSource::noteOrder);
     }
     switchedOff.follow(fleet);
     switchedOff.joined().forEach(this::enrol);
@@ -171,11 +175,6 @@ final class Frontier implements DepotSource.Owner {
    */
   boolean isDormant() {
     return programs.isEmpty() && fleet.programs().isEmpty() && !place.lane().isAlwaysConnected();
-  }
-
-  /** Whether ordering again now would end some depot's flow before it had carried anything. */
-  boolean isOpeningFlows() {
-    return sources.values().stream().anyMatch(DepotSource::isOpening);
   }
 
   /** Whether an arrangement has come or gone since the flows were ordered. */
@@ -202,6 +201,15 @@ final class Frontier implements DepotSource.Owner {
   @Override
   public ProgramSet programs() {
     return programs;
+  }
+
+  @Override
+  public Subscriptions subscriptions() {
+    if (rowsSubscribed.isEmpty() || rowsSubscribed.getAsLong() != rows.generation()) {
+      rowsSubscribed = OptionalLong.of(rows.generation());
+      subscriptions = subscriptions.next(programs, rows.wanted());
+    }
+    return subscriptions;
   }
 
   @Override
@@ -278,11 +286,7 @@ final class Frontier implements DepotSource.Owner {
 
   /** How to open a flow from the depot for some of the programs. */
   Order order(String depot, ProgramSet some) {
-    ProgramSet running = some.intersection(programs);
-    Coverage have = coverage(depot).retain(running);
-    return new Order(running, reigns, have, furthest.of(depot), RowOrder.NONE)
-        .requiringKey(keyFingerprint())
-        .underSchema(context.schemas().digests());
+    return source(depot).orderOf(some.intersection(programs), RowOrder.NONE);
   }
 
   ProgramSet stranded(String depot) {
@@ -333,7 +337,11 @@ final class Frontier implements DepotSource.Owner {
   /** A pass has ended. The depot's live flow goes on from where the programs are now. */
   void reopen(String depot, boolean passGivenUp) {
     source(depot).passEnded(passGivenUp);
-    source(depot).reorder(ProgramSet.NONE);
+    if (passGivenUp) {
+      source(depot).reopen(); // if the depot has refused the pass, it will say why
+    } else {
+      source(depot).handOver();
+    }
   }
 
   ProgramCuts cuts() {

@@ -304,11 +304,6 @@ public final class Twin {
     moved();
   }
 
-  /** Whether a change of programs now would end some flow before it had carried anything. */
-  public boolean isOpeningFlows() {
-    return frontier.isOpeningFlows();
-  }
-
   public void receive(Route route, String from, Forward message) {
     if (route.from() != Route.DEPOT) {
       inbox.receive(route.from(), from, message);

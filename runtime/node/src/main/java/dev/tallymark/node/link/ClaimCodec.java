@@ -93,7 +93,7 @@ public final class ClaimCodec {
     suspended.write(claim.suspended(), serial, acknowledged, out);
     undefined.write(claim.undefined(), serial, acknowledged, out);
     claim.rows().write(out);
-    return out.toBytes();
+    return out.natural(claim.amendments()).toBytes();
   }
 
   /** For each seal that takes effect, in order. A list that has not changed is the same object. */
@@ -108,7 +108,8 @@ public final class ClaimCodec {
         holding.read(in),
         suspended.read(in),
         undefined.read(in),
-        RowClaim.read(in));
+        RowClaim.read(in),
+        in.natural());
   }
 
   private static <T> Section<List<T>> listOf(BiConsumer<T, Out> writer, Function<In, T> reader) {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param suspended why the depot has stopped evaluating some programs
  * @param undefined how often a functor had no value, for the few programs where one had none
  * @param rows what it claims of the twin's arrangements
+ * @param amendments how many the flow's order has had. It speaks of what was ordered then (I3).
  */
 public record DepotClaim(
     Coverage coverage,
@@ -25,7 +26,22 @@ public record DepotClaim(
     List<Holding> holding,
     List<Suspended> suspended,
     List<Undefined> undefined,
-    RowClaim rows) {
+    RowClaim rows,
+    long amendments) {
+  /** For a flow whose order has not been amended. */
+  public DepotClaim(
+      Coverage coverage,
+      long length,
+      boolean current,
+      boolean late,
+      List<Long> backfilling,
+      List<Holding> holding,
+      List<Suspended> suspended,
+      List<Undefined> undefined,
+      RowClaim rows) {
+    this(coverage, length, current, late, backfilling, holding, suspended, undefined, rows, 0);
+  }
+
   /** For a flow that has ordered no arrangement. */
   public DepotClaim(
       Coverage coverage,
@@ -47,6 +63,23 @@ public record DepotClaim(
   /** Of a backfill flow, which says only how far it has come and whether that is the end. */
   public static DepotClaim ofBackfill(Coverage coverage, boolean ended) {
     return new DepotClaim(coverage, 0, ended, false, List.of(), List.of(), List.of(), List.of());
+  }
+
+  /**
+   * What it says to a twin that now runs other programs. It says nothing of those {@code added}.
+   */
+  public DepotClaim forPrograms(ProgramSet running, ProgramSet added) {
+    return new DepotClaim(
+        coverage.retain(running).with(added, Reach.START),
+        length,
+        current && added.isEmpty(),
+        late,
+        ProgramSet.of(backfilling).intersection(running),
+        holding,
+        suspended,
+        undefined.stream().filter(one -> running.has(one.program)).toList(),
+        rows,
+        amendments);
   }
 
   /** Refuses a claim that does not fit a schema of so many streams. */

@@ -8,6 +8,7 @@ import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Inflow;
 import dev.tallymark.seal.flow.Reply;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A receiver's standing order with one sender: it opens a flow, and another when that one ends. */
@@ -30,12 +31,18 @@ public final class Inlink implements Link {
       return new byte[0];
     }
 
+    /** Whether an opening that no sender has accepted should give way to a new one. */
+    default boolean wantsNewOpening() {
+      return false;
+    }
+
     /** The sender no longer has what these readers lack. It is asked again, and says so again. */
     default void expired(List<Long> readers, long keptFrom) {}
   }
 
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long LAST_RETRY_MILLIS = 1_000;
+  private static final long FIRST_AMENDMENT_RETRY_MILLIS = 250;
 
   /** Long enough for the answers to a close to have left. */
   private static final long ACK_DELAY_MILLIS = 80;
@@ -45,6 +52,7 @@ public final class Inlink implements Link {
   private final Receiver receiver;
   private final Alarm alarm;
   private Reply.Open opening;
+  private Reply.@Nullable Amend amendment;
   private @Nullable Inflow flow;
   private String speaker = "";
   private long rank;
@@ -68,9 +76,24 @@ public final class Inlink implements Link {
   public void reopen() {
     openedAt = flow == null ? openedAt : host.clock().steadyMillis();
     flow = null;
+    amendment = null;
     opening = new Reply.Open(host.random().nextLong(), receiver.have());
     retryMillis = FIRST_RETRY_MILLIS;
     alarm.within(0);
+  }
+
+  /** Asks the sender of the open flow for a change, again and again until {@link #amended}. */
+  public void amend(long number, byte[] change) {
+    amendment = new Reply.Amend(Objects.requireNonNull(flow).name(), number, change);
+    retryMillis = FIRST_AMENDMENT_RETRY_MILLIS;
+    alarm.cancel();
+    ask();
+  }
+
+  /** A seal has shown that the sender has made the change. */
+  public void amended() {
+    amendment = null;
+    alarm.cancel();
   }
 
   /** A message of the sender's has arrived, though it may have to wait before it is received. */
@@ -170,17 +193,27 @@ public final class Inlink implements Link {
   }
 
   private void ask() {
-    if (flow != null) {
+    if (amendment != null) {
+      say(speaker, amendment);
+    } else if (flow != null) {
       return;
+    } else if (receiver.wantsNewOpening()) {
+      reopen();
+      return;
+    } else {
+      sayOpening();
     }
+    alarm.within(retryMillis);
+    retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
+  }
+
+  private void sayOpening() {
     List<String> speakers = receiver.speakers();
     if (retryMillis > FIRST_RETRY_MILLIS) {
       speakers.forEach(node -> say(node, opening));
     } else if (!speakers.isEmpty()) {
       say(speakers.contains(speaker) ? speaker : speakers.getFirst(), opening);
     }
-    alarm.within(retryMillis);
-    retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
   }
 
   private void say(String to, Reply reply) {

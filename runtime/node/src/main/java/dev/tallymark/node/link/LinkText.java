@@ -64,7 +64,11 @@ public final class LinkText {
   }
 
   private static String describe(Reply reply) {
-    return reply instanceof Reply.Open open ? "open " + printable(open.have()) : reply.toString();
+    return switch (reply) {
+      case Reply.Open open -> "open " + printable(open.have());
+      case Reply.Amend amend -> "amendment " + amend.number() + " " + printable(amend.change());
+      default -> reply.toString();
+    };
   }
 
   private static String describe(Item item) {

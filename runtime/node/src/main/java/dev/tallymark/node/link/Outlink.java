@@ -33,6 +33,11 @@ public final class Outlink implements Link {
     /** A cursor just after what the receiver has, unless that is not of this log. */
     Optional<Cursor> open(byte[] have);
 
+    /** Changes what its newest cursor sends. If it cannot, the flow ends, and another is opened. */
+    default boolean amend(byte[] change) {
+      return false;
+    }
+
     long rank();
 
     /** Where its log ends, if the log can be put back to an earlier state. Otherwise empty. */
@@ -62,6 +67,7 @@ public final class Outlink implements Link {
   private final Sender sender;
   private final Alarm alarm;
   private @Nullable Serving serving;
+  private long amendments;
   private long helloMillis = FIRST_HELLO_MILLIS;
   private long helloDue;
   private long question;
@@ -82,6 +88,7 @@ public final class Outlink implements Link {
     byte[] terms = before == null ? new byte[0] : before.flow.terms();
     switch (reply) {
       case Reply.Open open -> open(open);
+      case Reply.Amend amend -> amend(amend);
       case Reply.Durable durable ->
           saved = durable.question() == question ? durable.saved() : saved;
       case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) ->
@@ -153,7 +160,23 @@ public final class Outlink implements Link {
     var name = new FlowName(open.receiverHalf(), host.random().nextLong());
     sender
         .open(open.have())
-        .ifPresent(cursor -> serving = new Serving(new Outflow(name, this::say), cursor));
+        .ifPresent(
+            cursor -> {
+              serving = new Serving(new Outflow(name, this::say), cursor);
+              amendments = 0;
+            });
+  }
+
+  private void amend(Reply.Amend amend) {
+    if (serving == null || !serving.flow.name().equals(amend.flow())) {
+      say(new Forward.Gone(amend.flow()));
+    } else if (amend.number() == amendments + 1) {
+      if (sender.amend(amend.change())) {
+        amendments++;
+      } else {
+        restart();
+      }
+    }
   }
 
   private void ring() {

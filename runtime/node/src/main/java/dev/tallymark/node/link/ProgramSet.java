@@ -30,9 +30,22 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
   }
 
   public static ProgramSet of(Collection<Long> programs) {
-    return programs instanceof ProgramSet set
-        ? set
-        : new ProgramSet(programs.stream().mapToLong(id -> id).sorted().distinct().toArray());
+    if (programs instanceof ProgramSet set) {
+      return set;
+    }
+    long[] ids = new long[programs.size()];
+    int count = 0;
+    for (long id : programs) {
+      ids[count++] = id;
+    }
+    Arrays.sort(ids);
+    count = 0;
+    for (long id : ids) {
+      if (count == 0 || ids[count - 1] != id) {
+        ids[count++] = id;
+      }
+    }
+    return count == ids.length ? new ProgramSet(ids) : ofSorted(ids, count);
   }
 
   /** The first {@code count} of these ids, which rise. */
@@ -132,6 +145,8 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
 
   /** Looks programs up in rising order, which is far quicker than a search for each. */
   public static final class Cursor {
+    private static final int LONG_STEP = 32;
+
     private final long[] ids;
     private int index;
 
@@ -140,6 +155,10 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
     }
 
     public boolean has(long program) {
+      if (index + LONG_STEP < ids.length && ids[index + LONG_STEP] < program) {
+        int found = Arrays.binarySearch(ids, index, ids.length, program);
+        index = found < 0 ? -found - 1 : found;
+      }
       while (index < ids.length && ids[index] < program) {
         index++;
       }

@@ -6,6 +6,7 @@ import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,12 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
       this(id, spec, since, limit, ProgramSet.NONE);
     }
 
+    /** Whether a flow that has this need not hear of the newer one. Terms carry the limit. */
+    public boolean serves(Wanted newer) {
+      return since <= newer.since
+          && equals(new Wanted(newer.id, newer.spec, since, limit, newer.readers));
+    }
+
     private void write(Out out) {
       spec.write(out.natural(id));
       readers.write(out.signed(since).signed(limit));
@@ -52,6 +59,14 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
   /** The arrangement that such a number stands for, if it does not stand for a program. */
   public static OptionalLong arrangementOf(long reader) {
     return reader >= FIRST_READER ? OptionalLong.of(reader - FIRST_READER) : OptionalLong.empty();
+  }
+
+  RowOrder amended(RowOrder joining, ProgramSet leaving) {
+    var byId = new TreeMap<Long, Wanted>();
+    Stream.concat(arrangements.stream(), joining.arrangements.stream())
+        .filter(wanted -> !leaving.has(wanted.id))
+        .forEach(wanted -> byId.put(wanted.id, wanted));
+    return new RowOrder(List.copyOf(byId.values()), joining.have);
   }
 
   /** Where its arrangements are, each place once. */

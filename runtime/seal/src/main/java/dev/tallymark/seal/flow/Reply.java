@@ -21,6 +21,9 @@ public sealed interface Reply {
       FlowName flow, long held, long serial, List<Long> missing, boolean credit, byte[] terms)
       implements Reply {}
 
+  /** "Change what this flow brings me." They count from 1, and each waits for the last's seal. */
+  record Amend(FlowName flow, long number, byte[] change) implements Reply {}
+
   /** "This much is on my disk, and I will not ask for it again unless I lose that." */
   record Durable(long question, byte[] saved) implements Reply {}
 
@@ -28,6 +31,10 @@ public sealed interface Reply {
     switch (this) {
       case Durable(long question, byte[] saved) -> out.octet(2).fixed(question).bytes(saved);
       case Open(long half, byte[] have) -> out.octet(0).fixed(half).bytes(have);
+      case Amend(var flow, long number, byte[] change) -> {
+        flow.write(out.octet(3));
+        out.natural(number).bytes(change);
+      }
       case Ack(var flow, long held, long serial, var missing, boolean credit, byte[] terms) -> {
         flow.write(out.octet(1));
         out.natural(held)
@@ -51,6 +58,7 @@ public sealed interface Reply {
               in.flag(),
               in.bytes());
       case 2 -> new Durable(in.fixed(), in.bytes());
+      case 3 -> new Amend(FlowName.read(in), in.natural(), in.bytes());
       default -> throw new In.Malformed("not a receiver's message");
     };
   }

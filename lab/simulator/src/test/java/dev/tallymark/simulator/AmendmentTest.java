@@ -1,0 +1,96 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.Amendment;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A change of programs amends the depots' flows in place. */
+class AmendmentTest {
+  private static final String SEEN =
+      """
+      .decl seen(parcel: symbol)
+      .output seen
+      seen(p) :- scan{parcel: p, status: "%s"}.
+      """;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 1, 1);
+  private final Deployment running = fleet.deploy("running", SEEN.formatted("arrive"));
+
+  @Test
+  void aDeployOrARemovalOpensNoFlowAndNamesNoOtherProgram() {
+    var replies = new ArrayList<Reply>();
+    fleet
+        .world
+        .network()
+        .lose(message -> replyIn(message).filter(it -> !replies.add(it)).isPresent());
+    fleet.scan("lost", "d000", 1, "arrive");
+    Deployment missing = fleet.deploy("missing", example("missing"));
+    fleet.close(30 * HOUR, "d000");
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("lost", "d000", 1L));
+    fleet.catalog.apply(new Change.RemoveProgram(missing.origin()));
+    fleet.world.run(2_000);
+
+    assertThat(replies).noneMatch(Reply.Open.class::isInstance);
+    List<Amendment> amendments =
+        replies.stream()
+            .filter(Reply.Amend.class::isInstance)
+            .map(reply -> Amendment.decode(((Reply.Amend) reply).change()))
+            .toList();
+    assertThat(amendments).flatMap(one -> one.joining().programs()).containsOnly(missing.id());
+    assertThat(amendments).flatMap(Amendment::leavingPrograms).containsOnly(missing.id());
+    assertThat(amendments).flatMap(Amendment::leavingRows).isNotEmpty();
+  }
+
+  @Test
+  void aSealFromBeforeTheAmendmentSaysNothingOfTheNewProgram() {
+    Runnable mend =
+        fleet.world.network().lose(message -> replyIn(message).orElse(null) instanceof Reply.Amend);
+    fleet.scan("P", "d000", 1, "depart");
+    Deployment added = fleet.deploy("added", SEEN.formatted("depart"));
+    fleet.scan("Q", "d000", 2, "arrive");
+    fleet.close(HOUR, "d000");
+    assertThat(fleet.answers("t0", running)).containsExactly(List.of("Q"));
+    assertThat(fleet.events("t0", added, Optional.empty())).isEmpty();
+
+    mend.run();
+    assertThat(fleet.answers("t0", added)).containsExactly(List.of("P"));
+  }
+
+  @Test
+  void aNewProgramIsSentWhatTheFlowSharedBeforeTheTwinRanIt() {
+    fleet.scan("old", "d000", 1, "arrive");
+    fleet.close(HOUR, "d000");
+    fleet.catalog.setCutOff("t0", true);
+    fleet.catalog.apply(new Change.AddProgram("added", SEEN.formatted("arrive"), 3 * HOUR, true));
+    Deployment added = requireNonNull(fleet.catalog.fleet().programs().get("added"));
+    fleet.world.run(2_000);
+    fleet.close(2 * HOUR, "d000");
+    fleet.scan("P", "d000", 3 * HOUR, "arrive");
+    fleet.close(4 * HOUR, "d000");
+    assertThat(fleet.answers("t0", running)).hasSize(2);
+
+    fleet.catalog.setCutOff("t0", false);
+    assertThat(fleet.answers("t0", added)).containsExactly(List.of("P"));
+  }
+
+  private static Optional<Reply> replyIn(Envelope message) {
+    var in = new In(message.body());
+    return message.topic() == Topic.FLOW_REPLY && Route.read(in).from() == Route.DEPOT
+        ? Optional.of(Reply.read(in))
+        : Optional.empty();
+  }
+}

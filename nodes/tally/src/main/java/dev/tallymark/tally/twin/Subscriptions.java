@@ -1,0 +1,72 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.RowOrder.Wanted;
+import java.util.HashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The programs and arrangements that a twin wants every depot to feed, at one moment. */
+final class Subscriptions {
+  static final Subscriptions NONE = new Subscriptions(0, ProgramSet.NONE, List.of());
+
+  /** {@code rows} are the arrangements that are new, or are wanted otherwise. */
+  record Changes(ProgramSet added, ProgramSet removed, List<Wanted> rows, ProgramSet removedRows) {
+    static final Changes NONE =
+        new Changes(ProgramSet.NONE, ProgramSet.NONE, List.of(), ProgramSet.NONE);
+  }
+
+  private record Comparison(long number, Changes changes) {}
+
+  private final long number;
+  private final ProgramSet programs;
+  private final List<Wanted> rows;
+
+  /** Nearly all depots ask for the same one. */
+  private @Nullable Comparison last;
+
+  private Subscriptions(long number, ProgramSet programs, List<Wanted> rows) {
+    this.number = number;
+    this.programs = programs;
+    this.rows = rows;
+  }
+
+  /** Only for the twin's newest. */
+  Subscriptions next(ProgramSet newPrograms, List<Wanted> newRows) {
+    return new Subscriptions(number + 1, newPrograms, newRows);
+  }
+
+  ProgramSet programs() {
+    return programs;
+  }
+
+  /** The greatest id of an arrangement, or -1. Later arrangements get greater ones. */
+  long lastArrangement() {
+    return rows.stream().mapToLong(Wanted::id).max().orElse(-1);
+  }
+
+  Changes since(Subscriptions older) {
+    if (older.number == number) {
+      return Changes.NONE;
+    }
+    if (last == null || last.number != older.number) {
+      last = new Comparison(older.number, compare(older));
+    }
+    return last.changes;
+  }
+
+  private Changes compare(Subscriptions older) {
+    var before = new HashMap<Long, Wanted>();
+    older.rows.forEach(wanted -> before.put(wanted.id(), wanted));
+    List<Wanted> changed =
+        rows.stream()
+            .filter(now -> !(before.get(now.id()) instanceof Wanted then && then.serves(now)))
+            .toList();
+    rows.forEach(wanted -> before.remove(wanted.id()));
+    return new Changes(
+        programs.without(older.programs),
+        older.programs.without(programs),
+        changed,
+        ProgramSet.of(before.keySet()));
+  }
+}
