@@ -14,6 +14,18 @@ class SealModelTest {
     assertThat(verdict.holds()).as(verdict.report()).isTrue();
   }
 
+  @Test
+  void noProgramIsSealedByAnOrderThatLackedIt() throws Exception {
+    Spin.Verdict verdict = Spin.check("amend.pml");
+    assertThat(verdict.holds()).as(verdict.report()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SEAL_FOR_ALL", "COUNT_REPEATS", "KEEP_TRAIL", "NEVER_REOPEN"})
+  void aBrokenWayOfAmendingFails(String variant) throws Exception {
+    assertThat(Spin.check("amend.pml", variant).report()).contains("assertion violated");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"COUNT_DELIVERIES", "REUSE_FLOW", "CLAIM_BEFORE_STATE", "NEVER_GONE"})
   void aBrokenVariantFails(String variant) throws Exception {
