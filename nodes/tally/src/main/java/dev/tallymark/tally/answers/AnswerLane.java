@@ -25,6 +25,8 @@ import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.Trails;
 import dev.tallymark.tally.twin.Lacks;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -81,6 +83,9 @@ public final class AnswerLane {
 
   /** What the lane runs, by id. */
   private final TreeMap<Long, ProgramRun> runs = new TreeMap<>();
+
+  /** The same, for the look-ups that each close brings for every program. */
+  private final Long2ObjectMap<ProgramRun> runsById = new Long2ObjectOpenHashMap<>();
 
   /** What each twin said last. It is forgotten when there is a new log, which has heard nothing. */
   private final Map<TwinName, Report> reports = new HashMap<>();
@@ -230,8 +235,9 @@ public final class AnswerLane {
       known.setTenure(run.tenure());
       return false;
     }
-    runs.put(
-        run.id(), new ProgramRun(run, plans, log, this::suspendForLateAnswer, currentAt.length));
+    var added = new ProgramRun(run, plans, log, this::suspendForLateAnswer, currentAt.length);
+    runs.put(run.id(), added);
+    runsById.put(run.id(), added);
     reports.clear();
     return true;
   }
@@ -262,6 +268,7 @@ public final class AnswerLane {
   }
 
   void detach(long id) {
+    runsById.remove(id);
     Optional.ofNullable(runs.remove(id)).ifPresent(holding::forget);
   }
 
@@ -391,7 +398,7 @@ public final class AnswerLane {
    * Once a site is written off, two runs may have different facts, and the labels go by the newer.
    */
   private @Nullable ProgramRun counted(long id) {
-    ProgramRun run = runs.get(id);
+    ProgramRun run = runsById.get(id);
     return run != null && run.isPrevious() && !lostSites.sites().isEmpty() ? null : run;
   }
 

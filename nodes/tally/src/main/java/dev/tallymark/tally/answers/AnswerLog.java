@@ -16,13 +16,13 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.RunCoverage;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -100,7 +100,7 @@ final class AnswerLog {
   private VersionStarts starts = VersionStarts.NONE;
 
   /** How far each run has come, by its id. */
-  private final Map<Long, Long> reachedByRun = new HashMap<>();
+  private final Long2LongMap reachedByRun = new Long2LongArrayMap();
 
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
@@ -454,8 +454,8 @@ final class AnswerLog {
     }
     long savedLength = length();
     long savedProgress = progress();
-    save();
-    disk.sync(
+    clerk.whenDurable(
+        tail,
         () -> {
           durableLength = Math.max(durableLength, savedLength);
           durableProgress = Math.max(durableProgress, savedProgress);

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,12 @@ final class Clerk {
   private final Clock clock;
   private final Supplier<OptionalLong> sitesTime;
   private final Alarm step;
+  private final Alarm syncing;
+
+  // A close moves thousands of logs. Those of one turn are written as one batch.
+  private final Set<Tail> tailsToSync = new LinkedHashSet<>();
+  private List<Runnable> afterSync = new ArrayList<>();
+
   private @Nullable Promise promise;
   private long unwritten;
 
@@ -63,6 +70,7 @@ final class Clerk {
     clock = host.clock();
     deliveries = new DeliveryQueue(host.clock());
     step = new Alarm(host.clock(), this::step);
+    syncing = new Alarm(host.clock(), this::sync);
   }
 
   void follow(Fleet fleet, Genesis genesis) {
@@ -153,6 +161,23 @@ final class Clerk {
     Invariant.check(promise == null, "places are saved one after another");
     promise = new Promise(new HashSet<>(dirty), then);
     step();
+  }
+
+  /** Runs the task once the tail's answers and progress so far are durable. */
+  void whenDurable(Tail tail, Runnable task) {
+    tailsToSync.add(tail);
+    afterSync.add(task);
+    syncing.within(0);
+  }
+
+  private void sync() {
+    var batch = new Batch();
+    tailsToSync.forEach(tail -> tail.writeIfChanged(batch));
+    tailsToSync.clear();
+    disk.write(batch);
+    List<Runnable> tasks = afterSync;
+    afterSync = new ArrayList<>();
+    disk.sync(() -> tasks.forEach(Runnable::run));
   }
 
   private void step() {

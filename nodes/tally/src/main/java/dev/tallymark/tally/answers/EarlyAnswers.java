@@ -36,7 +36,7 @@ final class EarlyAnswers {
 
   /** Those of which it has answers, in order. */
   List<Integer> versions() {
-    return List.copyOf(versions);
+    return versions.isEmpty() ? List.of() : List.copyOf(versions);
   }
 
   void add(int output, Tuple tuple, int version) {

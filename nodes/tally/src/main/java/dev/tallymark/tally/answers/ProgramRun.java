@@ -41,6 +41,7 @@ final class ProgramRun {
   /** An answer has come after the progress that covers it, so it is told no more progress. */
   private boolean isBroken;
 
+  private boolean hasToldLog;
   private boolean previous;
   private Optional<String> stopped = Optional.empty();
   private Tenure tenure;
@@ -172,9 +173,13 @@ final class ProgramRun {
   void progressed(int shard, long through) {
     if (through > progressByShard[shard]) {
       progressByShard[shard] = through;
-      reported = Arrays.stream(progressByShard).min().orElseThrow();
+      reported = through;
+      for (long other : progressByShard) {
+        reported = Math.min(reported, other);
+      }
     }
-    if (fenceLimit.isEmpty() && held.isEmpty()) {
+    // Every twin of every shard says so at each close, and only one of them moves the log.
+    if ((progress < reported || !hasToldLog) && fenceLimit.isEmpty() && held.isEmpty()) {
       passProgress();
     }
   }
@@ -184,6 +189,7 @@ final class ProgramRun {
       return;
     }
     progress = reported;
+    hasToldLog = true;
     log.runReached(program.id(), progress);
   }
 

@@ -53,6 +53,8 @@ final class Tail {
   /** It is written with the answers that it covers, so that a restart knows what the log has. */
   private long progress = Time.NEVER;
 
+  private long writtenProgress = Time.NEVER;
+
   /** The generation of {@link Recent} in which the first unwritten answer came. */
   private long generation;
 
@@ -183,6 +185,12 @@ final class Tail {
     clerk.disk.write(batch);
   }
 
+  void writeIfChanged(Batch batch) {
+    if (!unwritten.isEmpty() || progress != writtenProgress) {
+      writeTo(batch);
+    }
+  }
+
   void writeTo(Batch batch) {
     // Keys that lie together are put together.
     for (Unwritten one : unwritten) {
@@ -274,6 +282,7 @@ final class Tail {
   }
 
   private void empty() {
+    writtenProgress = progress;
     clerk.clear(this, unwrittenWeight);
     unwrittenWeight = 0;
     newestUnwritten = 0;

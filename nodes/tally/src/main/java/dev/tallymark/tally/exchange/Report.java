@@ -44,7 +44,7 @@ public record Report(
   public void since(Report before, Progress news) {
     for (Group group : exceptions) {
       if (!before.exceptions.contains(group)) {
-        group.programs.forEach(program -> news.accept(program, group.through));
+        hand(group.programs, group.through, news);
       }
     }
     ProgramSet excepted = excepted();
@@ -52,8 +52,16 @@ public record Report(
     for (int i = 0; i < groups.size(); i++) {
       Group group = groups.get(i);
       boolean same = i < before.groups.size() && group.equals(before.groups.get(i));
-      (same ? returned.intersection(group.programs) : group.programs.without(excepted))
-          .forEach(program -> news.accept(program, group.through));
+      hand(
+          same ? returned.intersection(group.programs) : group.programs.without(excepted),
+          group.through,
+          news);
+    }
+  }
+
+  private static void hand(ProgramSet programs, long through, Progress news) {
+    for (int i = 0; i < programs.size(); i++) {
+      news.accept(programs.id(i), through);
     }
   }
 
