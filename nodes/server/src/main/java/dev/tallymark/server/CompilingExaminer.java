@@ -55,7 +55,16 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class CompilingExaminer implements Examiner {
   private static final Logger LOG = LoggerFactory.getLogger(CompilingExaminer.class);
-  private static final int THREADS = 2;
+
+  /** A quarter of the cores, if the heap has room for so many of the largest programs at once. */
+  private static final int THREADS =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().availableProcessors() / 4,
+              Runtime.getRuntime().maxMemory() >> 30),
+          2,
+          8);
+
   private static final int MAX_WAITING = 1_024;
 
   // Shares of the budgets for planning and for starting.
