@@ -173,7 +173,7 @@ final class ShardThread {
       berth = build.apply(own);
     }
     berth.follow(own);
-    suspendedEverywhere.removeIf(own.removed()::test);
+    suspendedEverywhere.removeIf(own::hasRemoved);
     newest = null;
     long now = host.clock().steadyMillis();
     long longest =

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -45,6 +46,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,6 +112,12 @@ final class Evaluations {
   private long version;
   private boolean changed = true;
 
+  /** Null until the first, which may differ from a checkpoint in any way. */
+  private @Nullable Fleet followed;
+
+  /** Null when a program has come that they do not describe. */
+  private @Nullable Reigns reigns;
+
   /** The first statement does not wait. */
   private long workSinceStated = Integer.MAX_VALUE;
 
@@ -156,6 +164,13 @@ final class Evaluations {
     return Optional.ofNullable(running.get(program));
   }
 
+  Reigns reigns() {
+    if (reigns == null) {
+      reigns = Reigns.of(all().stream().map(Evaluation::program).toList());
+    }
+    return reigns;
+  }
+
   Collection<Suspended> suspended() {
     return suspended.values();
   }
@@ -168,11 +183,16 @@ final class Evaluations {
     version = fleet.version();
     changed = true;
     arrangements.setExpiredThrough(fleet.retention().expiredThrough());
-    LongPredicate removed = fleet.removed();
-    ids().stream().filter(removed::test).forEach(this::drop);
-    suspended.keySet().removeIf(removed::test);
-    lastMeters.keySet().removeIf(removed::test);
-    for (Deployment program : fleet.programs().values()) {
+    if (followed == null || !fleet.onlyAddsProgramsTo(followed)) {
+      LongPredicate removed = fleet.removed();
+      ids().stream().filter(removed::test).forEach(this::drop);
+      suspended.keySet().removeIf(removed::test);
+      lastMeters.keySet().removeIf(removed::test);
+    }
+    Collection<Deployment> added =
+        followed == null ? fleet.programs().values() : fleet.programsNotIn(followed);
+    followed = fleet;
+    for (Deployment program : added) {
       if (!running.containsKey(program.id()) && !suspended.containsKey(program.id())) {
         try {
           start(program, Collections.emptyIterator());
@@ -494,6 +514,7 @@ final class Evaluations {
     if (ticks.stepsAheadOfLaterStages()) {
       stepping.add(id);
     }
+    reigns = reigns != null && reigns.agreeWith(program) ? reigns : null;
     uncut.add(id);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));

@@ -11,7 +11,6 @@ import dev.tallymark.tally.exchange.StageCuts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +25,7 @@ final class Statements {
   private final Roster founders;
   private final Map<Gauge, ProgramSet> groups = new LinkedHashMap<>();
   private final Long2ObjectMap<Gauge> gauges = new Long2ObjectOpenHashMap<>();
+  private ProgramSet programs = ProgramSet.NONE;
   private ProgramSet staged = ProgramSet.NONE;
   private int deepest = 1;
   private Mostly<StageCuts> finished = new Mostly<>(StageCuts.NONE);
@@ -34,24 +34,27 @@ final class Statements {
     this.founders = founders;
   }
 
-  void follow(Collection<Evaluation> running) {
-    var members = new LinkedHashMap<Gauge, List<Long>>();
-    var several = new ArrayList<Long>();
-    gauges.keySet().clear();
-    deepest = 1;
-    for (Evaluation evaluation : running) {
-      long program = evaluation.program().id();
-      Gauge gauge = evaluation.gauge();
+  /** {@code gaugeOf} is asked only about the programs that are new. */
+  void follow(ProgramSet running, LongFunction<Gauge> gaugeOf) {
+    ProgramSet gone = programs.without(running);
+    gone.forEach(program -> gauges.remove((long) program));
+    groups.replaceAll((_, members) -> members.without(gone));
+    groups.values().removeIf(ProgramSet::isEmpty);
+    var added = new LinkedHashMap<Gauge, List<Long>>();
+    for (long program : running.without(programs)) {
+      Gauge gauge = gaugeOf.apply(program);
       gauges.put(program, gauge);
-      members.computeIfAbsent(gauge, _ -> new ArrayList<>()).add(program);
-      deepest = Math.max(deepest, gauge.lastStage());
-      if (gauge.lastStage() > 1) {
-        several.add(program);
-      }
+      added.computeIfAbsent(gauge, _ -> new ArrayList<>()).add(program);
     }
-    groups.clear();
-    members.forEach((gauge, programs) -> groups.put(gauge, ProgramSet.of(programs)));
-    staged = ProgramSet.of(several);
+    added.forEach(
+        (gauge, members) -> groups.merge(gauge, ProgramSet.of(members), ProgramSet::union));
+    programs = running;
+    deepest = groups.keySet().stream().mapToInt(Gauge::lastStage).reduce(1, Math::max);
+    staged =
+        groups.entrySet().stream()
+            .filter(group -> group.getKey().lastStage() > 1)
+            .map(Map.Entry::getValue)
+            .reduce(ProgramSet.NONE, ProgramSet::union);
     // What was usual is not true of a new program.
     finished = new Mostly<>(StageCuts.NONE);
   }
@@ -109,12 +112,12 @@ final class Statements {
     var others = new TreeMap<Long, List<Long>>();
     ProgramSet unusual = finished.listed().union(ProgramSet.of(limits.keySet()));
     groups.forEach(
-        (gauge, programs) -> {
+        (gauge, members) -> {
           long usual = gauge.read(finished.usual());
-          stated.add(new Report.Group(programs, usual));
+          stated.add(new Report.Group(members, usual));
           var read = new IdentityHashMap<StageCuts, Long>();
           LongFunction<StageCuts> cuts = finished.cursor();
-          for (Long program : programs.intersection(unusual)) {
+          for (Long program : members.intersection(unusual)) {
             long through =
                 Math.min(
                     read.computeIfAbsent(cuts.apply(program), gauge::read),

@@ -19,7 +19,6 @@ import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
-import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.node.link.TwinName;
@@ -267,12 +266,11 @@ public final class Twin {
   }
 
   private void handOnUndefinedResults(Fleet newer) {
-    LongPredicate removed = newer.removed();
-    for (Deployment run : fleet.programs().values()) {
-      long count = removed.test(run.id()) ? readings().ofRun(run.id()).undefinedResults() : 0;
+    for (Deployment run : fleet.programsNotIn(newer)) {
+      long count = newer.hasRemoved(run.id()) ? readings().ofRun(run.id()).undefinedResults() : 0;
       if (count > 0) {
-        newer.programs().values().stream()
-            .filter(other -> other.origin() == run.origin())
+        newer
+            .withOrigin(run.origin())
             .mapToLong(Deployment::id)
             .max()
             .ifPresent(successor -> frontier.remarks().handOnUndefined(run.id(), successor, count));
@@ -647,11 +645,10 @@ public final class Twin {
     ProgramSet running = evaluations.ids();
     programs.without(running).forEach(notary::forget);
     caughtUp &= running.without(programs).isEmpty();
-    statements.follow(evaluations.all());
+    statements.follow(running, id -> evaluations.get(id).orElseThrow().gauge());
     neighbours.follow(statements.staged(), statements.deepest());
     programs = running;
-    frontier.follow(
-        fleet, programs, Reigns.of(evaluations.all().stream().map(Evaluation::program).toList()));
+    frontier.follow(fleet, programs, evaluations.reigns());
     boolean wasIdle = isIdle;
     isIdle =
         !lane.isAlwaysConnected()

@@ -240,6 +240,11 @@ public record Fleet(
     return lacking;
   }
 
+  /** Like {@link #removed}, and quicker for a few ids. */
+  public boolean hasRemoved(long id) {
+    return id <= version && ProgramIndex.near(programs, ProgramIndex.IDS, id).findAny().isEmpty();
+  }
+
   /** Tests whether the program with an id is gone, rather than running or not yet heard of. */
   public LongPredicate removed() {
     return gone(ProgramIndex.IDS);

@@ -117,7 +117,7 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
   /** Those that the other lacks. */
   public ProgramSet without(ProgramSet other) {
     Cursor theirs = other.cursor();
-    return equals(other) ? NONE : filter(id -> !theirs.has(id));
+    return other.isEmpty() ? this : equals(other) ? NONE : filter(id -> !theirs.has(id));
   }
 
   public ProgramSet intersection(ProgramSet other) {

@@ -62,7 +62,7 @@ public record Reigns(NavigableMap<Long, Long> byFirstId) {
   }
 
   /** Only for an id that the node has. */
-  boolean agreeWith(Deployment program) {
+  public boolean agreeWith(Deployment program) {
     Map.Entry<Long, Long> run = byFirstId.floorEntry(program.id());
     return run != null && run.getValue() == program.reign();
   }
