@@ -31,6 +31,10 @@ class RestartsTest {
               }
             });
     Deployment missing = fleet.deploy("missing", example("missing"));
+    // A deploy opens no flow, but a restart does.
+    fleet.member("d000-a").crash();
+    fleet.member("d000-a").start();
+    fleet.settle();
     Envelope opening = openings.getLast();
     fleet.scan("found", "d000", 1, "arrive");
     fleet.scan("lost", "d000", 1, "arrive");
