@@ -216,7 +216,7 @@ public final class SharingCosts {
   }
 
   /** Each is named after its shape. */
-  private static Stream<Source> sources(Path northgate, String which, Profile profile)
+  static Stream<Source> sources(Path northgate, String which, Profile profile)
       throws IOException {
     String missing = Files.readString(northgate.resolve("programs/missing.dl"));
     if (which.equals("missing")) {

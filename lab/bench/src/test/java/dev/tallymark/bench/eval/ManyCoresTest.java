@@ -1,5 +1,7 @@
 package dev.tallymark.bench.eval;
 
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,100 +80,46 @@ class ManyCoresTest {
   }
 
   private static List<String> answersOn(Supplier<Workers> workers, long factsPerHour) {
+    var world = new World(1);
+    world.useWorkers(workers);
+    Profile profile = Profile.of(1, 8, factsPerHour);
     try {
-      return new Run(workers, factsPerHour).answers();
+      return play(new VirtualFleet(world, NORTHGATE, profile, 2, host -> host), profile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static final class Run {
-    private static final int SHARDS = 2;
-
-    private final World world = new World(1);
-    private final Profile profile;
-    private final Traffic traffic;
-    private final Genesis genesis;
-    private final FakeCatalog catalog;
-    private final TallyNode tally;
-    private final Map<String, DepotNode> owners = new TreeMap<>();
-    private long closed;
-
-    Run(Supplier<Workers> workers, long factsPerHour) throws IOException {
-      profile = Profile.of(1, 8, factsPerHour).flat().withLateShare(0).withDisorder(0);
-      traffic = new Traffic(profile);
-      Genesis founded = SharingCosts.genesis(NORTHGATE, traffic);
-      var fleet = SmallFleet.fleet(traffic.geography().depots(), 0, 1, SHARDS);
-      genesis = new Genesis(founded.schema(), founded.statics(), OptionalLong.empty(), fleet);
-      catalog = new FakeCatalog(world, genesis);
-      world.limitSteps(Long.MAX_VALUE);
-      world.useWorkers(workers);
-      tally = world.start("t0", at -> new TallyNode(at, genesis, catalog.at(at), 1L << 34)).node();
-      for (var site : fleet.sites().values()) {
-        for (String node : site.nodes()) {
-          owners.putIfAbsent(site.depot(), world.start(node, this::depotOn).node());
-        }
-      }
-    }
-
-    List<String> answers() {
-      world.run(5_000);
-      playUntil(DEPLOYED);
-      var counts = new HashMap<String, Integer>();
-      Stream.generate(new Programs(profile)::next)
-          .limit(3_000)
-          .filter(one -> counts.merge(one.shape().name(), 1, Integer::sum) <= OF_EACH_SHAPE)
-          .forEach(one -> deploy(new Source(one.name(), one.source())));
-      world.run(20_000);
-      playUntil(END);
-      world.run(10_000);
-      var answers = new ArrayList<String>();
-      catalog.fleet().programs().values().forEach(program -> read(program, answers));
-      return answers.stream().sorted().toList();
-    }
-
-    private DepotNode depotOn(Host host) {
-      return new DepotNode(host, genesis, catalog.at(host), SmallFleet.cipher());
-    }
-
-    private void deploy(Source source) {
-      var compiled =
-          CompiledProgram.compile(genesis.schema(), SHARDS, source, StartPoint.at(START));
-      var add = new Change.AddProgram(source.name(), source.text(), Time.NEVER, false);
-      catalog.apply(add.with(compiled.orElseThrow()));
-    }
-
-    private void playUntil(long end) {
-      var streams = IntStream.range(0, genesis.schema().streams().size()).boxed().toList();
-      while (closed < end) {
-        closed += HOUR;
-        traffic.until(closed, this::upload);
-        owners.values().forEach(owner -> owner.close(closed, streams, _ -> {}));
-        world.run(1_000);
-      }
-    }
-
-    private void upload(Upload upload) {
-      for (var fact : upload.facts()) {
-        int stream = genesis.schema().streamNumber(fact.stream());
-        requireNonNull(owners.get(upload.depot()))
-            .append(stream, List.of(Values.encode(fact.values())), false, _ -> {});
-      }
-    }
-
-    private void read(Deployment program, List<String> answers) {
-      Tally.Subscription subscription = tally.subscribe(program, Optional.empty(), () -> {});
+  private static List<String> play(VirtualFleet fleet, Profile profile) {
+    fleet.world.run(5_000);
+    closeThrough(DEPLOYED, fleet);
+    var counts = new HashMap<String, Integer>();
+    Stream.generate(new Programs(profile)::next)
+        .limit(3_000)
+        .filter(one -> counts.merge(one.shape().name(), 1, Integer::sum) <= OF_EACH_SHAPE)
+        .map(one -> fleet.planned(new Source(one.name(), one.source()), START, LocalWork.ON_SHARDS))
+        .forEach(fleet.catalog::apply);
+    fleet.world.run(20_000);
+    closeThrough(END, fleet);
+    fleet.world.run(10_000);
+    var answers = new ArrayList<String>();
+    for (Deployment program : fleet.catalog.fleet().programs().values()) {
       long progress = Time.NEVER;
-      for (var some = subscription.poll(256); !some.isEmpty(); some = subscription.poll(256)) {
-        for (Tally.Event event : some) {
-          if (event instanceof Tally.Answer answer) {
-            answers.add(program.name() + answer.relation().name() + Values.decode(answer.values()));
-          } else if (event instanceof Tally.Progress made) {
-            progress = made.through();
-          }
+      for (Tally.Event event : fleet.eventsOf(program)) {
+        if (event instanceof Tally.Answer answer) {
+          answers.add(program.name() + answer.relation().name() + Values.decode(answer.values()));
+        } else if (event instanceof Tally.Progress made) {
+          progress = made.through();
         }
       }
       assertThat(progress).as(program.name()).isEqualTo(END);
+    }
+    return answers.stream().sorted().toList();
+  }
+
+  private static void closeThrough(long end, VirtualFleet fleet) {
+    while (fleet.closed() < end) {
+      fleet.closeAfter(HOUR);
     }
   }
 }

@@ -1,0 +1,184 @@
+package dev.tallymark.bench.eval;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.bench.programs.Programs;
+import dev.tallymark.bench.traffic.Profile;
+import dev.tallymark.bench.traffic.Traffic;
+import dev.tallymark.bench.traffic.Upload;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.FakeCatalog;
+import dev.tallymark.fakes.FakeWorkers;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+import dev.tallymark.fakes.races.RaceCheck;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.storage.PooledWorkers;
+import dev.tallymark.storage.Workers;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.TallyNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * How a twin's time falls with its cores: {@code CoreCosts NORTHGATE-DIR PROGRAMS COUNT
+ * FACTS-A-DAY CORES...}, with the programs as in {@link SharingCosts}. The twins of two shards have real threads, one at a time, in
+ * a fleet of virtual time, so no depot's speed bounds them. The programs are deployed on 50 hours of
+ * facts, with answers from ten hours ago. Then each close brings a second of one node's facts at
+ * the full size. Last, a tenth as many programs backfill beside those.
+ */
+public final class CoreCosts {
+  private static final long HOUR = 3_600_000;
+  private static final long HISTORY_MILLIS = 50 * HOUR;
+  private static final long START = 40 * HOUR;
+  private static final int DEPOTS = 12;
+  private static final int SHARDS = 2;
+  private static final long FACTS_PER_CLOSE = 2_778;
+  private static final int CLOSES = 20;
+  private static final int PATIENCE_SECONDS = 600;
+
+  private final ThreadTimes times = new ThreadTimes(System::nanoTime, purpose -> purpose.startsWith("shard-"));
+  private final TimedWorkers workers;
+  private final Profile profile;
+  private final VirtualFleet fleet;
+
+  private CoreCosts(Path northgate, long factsPerHour, Workers real) throws IOException {
+    workers = new TimedWorkers(real);
+    profile = Profile.of(1, DEPOTS, factsPerHour);
+    var world = new World(1);
+    world.useWorkers(() -> workers);
+    fleet = new VirtualFleet(world, northgate, profile, SHARDS, times::timed);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path northgate = Path.of(arguments[0]);
+    List<Source> sources =
+        SharingCosts.sources(northgate, arguments[1], Profile.of(1, 600, 40_000_000))
+            .limit(Integer.parseInt(arguments[2]))
+            .toList();
+    for (String cores : List.of(arguments).subList(4, arguments.length)) {
+      int count = Integer.parseInt(cores);
+      try (var pool = new ForkJoinPool(Math.max(1, count - 1))) {
+        new CoreCosts(northgate, Long.parseLong(arguments[3]) / 24, new PooledWorkers(pool, count))
+            .play(sources);
+      }
+    }
+  }
+
+  private void play(List<Source> sources) {
+    fleet.world.run(5_000);
+    while (fleet.closed() < HISTORY_MILLIS) {
+      fleet.closeAfter(HOUR / 4);
+    }
+    var running = new ProgressWaits(fleet, fleet.deploy(sources, START));
+    measure("backfill", () -> closeUntilLive(running, 1_000));
+    long step = SHARDS * FACTS_PER_CLOSE * HOUR / profile.factsPerHour();
+    Runnable live = () -> IntStream.range(0, CLOSES).forEach(_ -> fleet.closeAfter(step));
+    live.run();
+    measureWaits("live", running, live);
+    List<Source> more = sources.subList(0, Math.ceilDiv(sources.size(), 10));
+    var further = new ProgressWaits(fleet, fleet.deploy(more, START));
+    measureWaits("both", running, () -> closeUntilLive(further, step));
+  }
+
+  private void closeUntilLive(ProgressWaits programs, long step) {
+    int seconds = 0;
+    do {
+      if (++seconds > PATIENCE_SECONDS) {
+        throw new IllegalStateException("still behind: " + programs.behind(fleet.closed()));
+      }
+      fleet.closeAfter(step);
+    } while (!programs.behind(fleet.closed()).isEmpty());
+    System.out.printf("all live after %d s%n", seconds);
+  }
+
+  private void measureWaits(String part, ProgressWaits running, Runnable play) {
+    running.waits.reset();
+    measure(part, play);
+    System.out.printf(
+        "the running programs waited %d ms at the median, and %d at p99%n",
+        running.waits.getValueAtPercentile(50), running.waits.getValueAtPercentile(99));
+  }
+
+  private void measure(String part, Runnable play) {
+    times.clear();
+    workers.clear();
+    play.run();
+    double millis = times.millisOf("shard-0-normal") + times.millisOf("shard-1-normal");
+    System.out.printf(
+        "%tT %2d cores, %-9s %7.0f ms, of which %6.0f outside %6d phases, which kept %.1f cores busy%n",
+        System.currentTimeMillis(),
+        workers.count(),
+        part,
+        millis,
+        millis - workers.phaseNanos / 1e6,
+        workers.phases,
+        workers.taskNanos.doubleValue() / workers.phaseNanos);
+  }
+
+  private static final class TimedWorkers implements Workers {
+    private final Workers real;
+    final LongAdder taskNanos = new LongAdder();
+    long phaseNanos;
+    long phases;
+
+    TimedWorkers(Workers real) {
+      this.real = real;
+    }
+
+    void clear() {
+      taskNanos.reset();
+      phaseNanos = 0;
+      phases = 0;
+    }
+
+    @Override
+    public int count() {
+      return real.count();
+    }
+
+    @Override
+    public void run(int tasks, Task task) {
+      long start = System.nanoTime();
+      real.run(
+          tasks,
+          (number, worker) -> {
+            long begun = System.nanoTime();
+            task.run(number, worker);
+            taskNanos.add(System.nanoTime() - begun);
+          });
+      phaseNanos += System.nanoTime() - start;
+      phases += Math.min(tasks, 1);
+    }
+  }
+}
