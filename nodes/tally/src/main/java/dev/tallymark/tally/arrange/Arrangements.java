@@ -165,7 +165,7 @@ public final class Arrangements {
 
   /** Those that may read the arrangements at once, between appends. */
   public Workers workers() {
-    return Workers.ALONE; // host.workers(), once reading an arrangement changes nothing in it
+    return host.workers();
   }
 
   /** The working memory that an engine must use on that worker. */
