@@ -40,6 +40,8 @@ class RaceCheckTest {
     private final int[] byWorker = new int[4];
     private final int[] byTask = new int[TASKS];
     private int phase;
+    private int lazy;
+    private volatile boolean hasLazy;
 
     @Override
     public void run() {
@@ -50,7 +52,17 @@ class RaceCheckTest {
 
     private void task(int task, int worker) {
       byWorker[worker] += published.computeIfAbsent(phase, _ -> new int[] {task})[0];
-      byTask[task] += note(task);
+      if (!hasLazy) {
+        fillLazy();
+      }
+      byTask[task] += note(task) + lazy;
+    }
+
+    private synchronized void fillLazy() {
+      if (!hasLazy) {
+        lazy = TASKS;
+        hasLazy = true;
+      }
     }
 
     private synchronized int note(int task) {

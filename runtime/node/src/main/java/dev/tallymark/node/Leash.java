@@ -6,7 +6,6 @@ import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
-import dev.tallymark.storage.DamagedFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -134,8 +133,6 @@ public final class Leash {
       }
       weigh(stateBytes + engine.stateBytes());
       return Optional.of(engine);
-    } catch (DamagedFile notItsFault) {
-      throw notItsFault;
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return Optional.empty();
@@ -220,8 +217,6 @@ public final class Leash {
     boolean done;
     try {
       done = watchdog.watch(mark, stateBytes, step);
-    } catch (DamagedFile notItsFault) {
-      throw notItsFault;
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return false;

@@ -1,61 +1,24 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Profile;
-import dev.tallymark.bench.traffic.Traffic;
-import dev.tallymark.bench.traffic.Upload;
-import dev.tallymark.depot.DepotNode;
-import dev.tallymark.engine.Values;
-import dev.tallymark.fakes.FakeCatalog;
-import dev.tallymark.fakes.FakeWorkers;
-import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
-import dev.tallymark.fakes.races.RaceCheck;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Clock;
-import dev.tallymark.node.Envelope;
-import dev.tallymark.node.Host;
-import dev.tallymark.node.Topic;
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.link.Route;
-import dev.tallymark.seal.In;
-import dev.tallymark.seal.Time;
-import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.Workers;
-import dev.tallymark.tally.Tally;
-import dev.tallymark.tally.TallyNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.concurrent.Executors;
-import java.util.function.IntConsumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
- * How a twin's time falls with its cores: {@code CoreCosts NORTHGATE-DIR PROGRAMS COUNT
- * FACTS-A-DAY CORES...}, with the programs as in {@link SharingCosts}. The twins of two shards have real threads, one at a time, in
- * a fleet of virtual time, so no depot's speed bounds them. The programs are deployed on 50 hours of
- * facts, with answers from ten hours ago. Then each close brings a second of one node's facts at
- * the full size. Last, a tenth as many programs backfill beside those.
+ * How a twin's time falls with its cores: {@code CoreCosts NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY
+ * CORES...}, with the programs as in {@link SharingCosts}. The twins of two shards have real
+ * threads, one at a time, in a fleet of virtual time, so no depot's speed bounds them. The programs
+ * are deployed on 50 hours of facts, with answers from ten hours ago. Then each close brings a
+ * second of one node's facts at the full size. Last, a tenth as many programs backfill beside
+ * those.
  */
 public final class CoreCosts {
   private static final long HOUR = 3_600_000;
@@ -67,7 +30,8 @@ public final class CoreCosts {
   private static final int CLOSES = 20;
   private static final int PATIENCE_SECONDS = 600;
 
-  private final ThreadTimes times = new ThreadTimes(System::nanoTime, purpose -> purpose.startsWith("shard-"));
+  private final ThreadTimes times =
+      new ThreadTimes(System::nanoTime, purpose -> purpose.startsWith("shard-"));
   private final TimedWorkers workers;
   private final Profile profile;
   private final VirtualFleet fleet;

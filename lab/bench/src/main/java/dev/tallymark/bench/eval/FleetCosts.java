@@ -1,39 +1,18 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
-import static java.util.Objects.requireNonNull;
-
-import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Profile;
-import dev.tallymark.bench.traffic.Traffic;
-import dev.tallymark.bench.traffic.Upload;
-import dev.tallymark.depot.DepotNode;
-import dev.tallymark.engine.Values;
-import dev.tallymark.fakes.FakeCatalog;
-import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Clock;
 import dev.tallymark.node.Envelope;
-import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
-import dev.tallymark.tally.TallyNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -113,7 +92,9 @@ public final class FleetCosts {
 
   private void deploy() {
     var program = programs.next();
-    fleet.catalog.apply(fleet.planned(new Source(program.name(), program.source()), fleet.closed(), LocalWork.AT_DEPOTS));
+    fleet.catalog.apply(
+        fleet.planned(
+            new Source(program.name(), program.source()), fleet.closed(), LocalWork.AT_DEPOTS));
   }
 
   private static boolean isBackfillData(Envelope message) {

@@ -216,8 +216,7 @@ public final class SharingCosts {
   }
 
   /** Each is named after its shape. */
-  static Stream<Source> sources(Path northgate, String which, Profile profile)
-      throws IOException {
+  static Stream<Source> sources(Path northgate, String which, Profile profile) throws IOException {
     String missing = Files.readString(northgate.resolve("programs/missing.dl"));
     if (which.equals("missing")) {
       return Stream.iterate(0, i -> i + 1)

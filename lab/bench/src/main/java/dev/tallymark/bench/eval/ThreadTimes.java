@@ -1,14 +1,14 @@
 package dev.tallymark.bench.eval;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.OptionalLong;
-import java.util.function.Predicate;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Adds up the real time that simulated nodes spend on their further threads, by purpose. */
 final class ThreadTimes {

@@ -1,57 +1,41 @@
 package dev.tallymark.bench.eval;
 
-import java.util.NavigableMap;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.plan.LocalWork;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import dev.tallymark.bench.traffic.Fact;
+
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.bench.programs.Programs;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.Upload;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeCatalog;
-import dev.tallymark.fakes.FakeWorkers;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
-import dev.tallymark.fakes.races.RaceCheck;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Clock;
-import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.link.Route;
-import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
-import dev.tallymark.seal.flow.Forward;
-import dev.tallymark.storage.PooledWorkers;
-import dev.tallymark.storage.Workers;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.Executors;
-import java.util.function.IntConsumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** The benchmark's depots and one tally node, as production code in virtual time. */
 final class VirtualFleet {

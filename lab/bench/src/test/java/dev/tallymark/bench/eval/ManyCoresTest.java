@@ -1,46 +1,28 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.plan.LocalWork;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Profile;
-import dev.tallymark.bench.traffic.Traffic;
-import dev.tallymark.bench.traffic.Upload;
-import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
-import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.FakeWorkers;
-import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.fakes.races.RaceCheck;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Host;
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.tally.Tally;
-import dev.tallymark.tally.TallyNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

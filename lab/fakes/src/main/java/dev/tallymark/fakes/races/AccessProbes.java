@@ -46,7 +46,7 @@ final class AccessProbes {
               + "|flip|enqueue|dequeue|getAndMove).*|or|and|xor|andNot");
 
   private final Function<String, Optional<byte[]>> classFiles;
-  private final Map<String, Boolean> plainFields = new HashMap<>();
+  private final Map<String, Set<AccessFlag>> fieldFlags = new HashMap<>();
   private final ClassFile format =
       ClassFile.of(
           ClassFile.ClassHierarchyResolverOption.of(
@@ -72,16 +72,14 @@ final class AccessProbes {
         });
   }
 
-  /** Whether it is neither final nor volatile. */
-  private boolean isPlain(String owner, String name) {
+  private Set<AccessFlag> flagsOf(String owner, String name) {
     ClassModel type = format.parse(classFiles.apply(owner).orElseThrow());
     return type.fields().stream()
         .filter(field -> field.fieldName().equalsString(name))
-        .map(field -> field.flags())
-        .map(flags -> !flags.has(AccessFlag.FINAL) && !flags.has(AccessFlag.VOLATILE))
+        .map(field -> field.flags().flags())
         .findFirst()
-        .or(() -> type.superclass().map(parent -> isPlain(parent.asInternalName(), name)))
-        .orElse(false);
+        .or(() -> type.superclass().map(parent -> flagsOf(parent.asInternalName(), name)))
+        .orElse(Set.of(AccessFlag.FINAL)); // It is an interface's.
   }
 
   private final class InMethod implements CodeTransform {
@@ -109,7 +107,10 @@ final class AccessProbes {
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
       switch (element) {
-        case FieldInstruction field -> access(code, field);
+        case FieldInstruction field -> {
+          access(code, field);
+          code.with(field);
+        }
         case InvokeInstruction call -> call(code, call);
         case ArrayLoadInstruction _ -> reportElement(code.dup2(), false).with(element);
         case ArrayStoreInstruction store ->
@@ -133,21 +134,29 @@ final class AccessProbes {
       String owner = field.owner().asInternalName();
       String name = field.name().stringValue();
       String shown = field.owner().asSymbol().displayName() + "." + name;
-      if (!CACHES.contains(shown)
-          && plainFields.computeIfAbsent(owner + "." + name, _ -> isPlain(owner, name))) {
+      var flags = fieldFlags.computeIfAbsent(owner + "." + name, _ -> flagsOf(owner, name));
+      List<TypeKind> value = List.of(TypeKind.from(field.typeSymbol()));
+      // An object may not be passed on before its superclass's constructor has run.
+      boolean initializes =
+          field.opcode() == Opcode.PUTFIELD && method.methodName().equalsString("<init>");
+      if (initializes || flags.contains(AccessFlag.FINAL) || CACHES.contains(shown)) {
+        return;
+      }
+      if (flags.contains(AccessFlag.VOLATILE)) {
+        switch (field.opcode()) {
+          case GETFIELD -> report(code.dup().iconst_0(), "volatileField", OBJECT + "Z");
+          case PUTFIELD ->
+              below(
+                  code, value, () -> report(code.dup().iconst_1(), "volatileField", OBJECT + "Z"));
+          default -> {}
+        }
+      } else {
         switch (field.opcode()) {
           case GETFIELD -> reportField(code.dup(), shown, false);
-          case PUTFIELD -> {
-            // An object may not be passed on before its superclass's constructor has run.
-            if (!method.methodName().equalsString("<init>")) {
-              List<TypeKind> value = List.of(TypeKind.from(field.typeSymbol()));
-              below(code, value, () -> reportField(code.dup(), shown, true));
-            }
-          }
+          case PUTFIELD -> below(code, value, () -> reportField(code.dup(), shown, true));
           default -> reportField(code.aconst_null(), shown, field.opcode() == Opcode.PUTSTATIC);
         }
       }
-      code.with(field);
     }
 
     private void call(CodeBuilder code, InvokeInstruction call) {

@@ -22,7 +22,19 @@ public final class Accesses {
     final List<Object> locks = new ArrayList<>(HELD);
     boolean isShared;
     @Nullable String writtenAt;
+    long writtenWhen;
+
+    /** Whether this worker has learnt of the last write, as in double-checked locking. */
+    boolean isPublished() {
+      return writtenAt != null
+          && locks.stream()
+              .map(publications::get)
+              .anyMatch(last -> last != null && last.when > writtenWhen && last.seenBy.get(worker));
+    }
   }
+
+  /** A write to a volatile field, and the workers that have read one of that object since. */
+  private record Publication(long when, BitSet seenBy) {}
 
   private static final int FRAMES_SHOWN = 9;
   private static final Map<String, String> RACES = new TreeMap<>();
@@ -33,6 +45,9 @@ public final class Accesses {
 
   /** What a worker has made in this phase is its own until another touches it. */
   private static IdentityHashMap<Object, Integer> makers = new IdentityHashMap<>();
+
+  private static IdentityHashMap<Object, Publication> publications = new IdentityHashMap<>();
+  private static long writeCount;
 
   /** Null outside a task. */
   private static @Nullable Thread thread;
@@ -48,6 +63,7 @@ public final class Accesses {
   public static void beginPhase() {
     places = new IdentityHashMap<>();
     makers = new IdentityHashMap<>();
+    publications = new IdentityHashMap<>();
   }
 
   public static void beginTask(int onWorker) {
@@ -74,6 +90,17 @@ public final class Accesses {
   public static void field(@Nullable Object owner, String field, boolean writes, String site) {
     if (isInTask()) {
       touch(owner == null ? field : owner, field, writes, site);
+    }
+  }
+
+  public static void volatileField(Object owner, boolean writes) {
+    if (isInTask()) {
+      if (writes) {
+        publications.put(owner, new Publication(++writeCount, new BitSet()));
+      }
+      if (publications.get(owner) instanceof Publication last) {
+        last.seenBy.set(worker);
+      }
     }
   }
 
@@ -106,10 +133,14 @@ public final class Accesses {
     Place place =
         places
             .computeIfAbsent(object, _ -> new HashMap<>())
-            .computeIfAbsent(part, _ -> new Place());
+            .compute(
+                part, (_, known) -> known == null || known.isPublished() ? new Place() : known);
     place.locks.removeIf(lock -> !isHeld(lock));
     place.isShared |= place.firstWorker != worker;
-    place.writtenAt = writes ? site : place.writtenAt;
+    if (writes) {
+      place.writtenAt = site;
+      place.writtenWhen = ++writeCount;
+    }
     if (place.isShared && place.writtenAt != null && place.locks.isEmpty()) {
       String what =
           (part instanceof Integer ? "an array" : part) + ", written in " + place.writtenAt;
