@@ -20,9 +20,9 @@ Both are one gap in the definition: a wait was open under the old version, and i
 ## Ticks
 
 `TickWindow` has how far an output reads before and after a tick, from the look-back and the needs. A window that looks back keeps its next tick if the new version passes over time after its last one.
-One that the new version continues, with the same period, keeps nothing, so an edit still takes effect at once. If an equation picks the ticks, as `w % 12h = 0` does, the window's length stands for the period.
+One that the new version continues, with the same period, keeps nothing, so an edit still takes effect at once. If a filter picks the ticks, as `w % 12h = 0` or a table of shifts does, the window's length stands for the period, and only the same filter continues it.
 
-We first also handled windows that end before their tick. The language refuses those unless something else waits for the tick, so that code went. Such a window can still skip time, and so can ticks that a table or an inequality picks.
+We first also handled windows that end before their tick. The language refuses those unless something else waits for the tick, so that code went. Such a window can still skip time, and so can a filtered one of unknown length.
 
 ## Deadlines
 
@@ -37,5 +37,5 @@ A row that a table only *adds* with a past deadline is still no answer: no versi
 ## Checks
 
 They are model-written. The oracle takes the last tick and the last deadline as inputs, as it takes the clock. It demands the kept ticks, and only allows rows up to that deadline.
-`PassedOverTest` trusts neither input. In 125 random chains of reports no millisecond may be skipped, and in 125 chains of tables the old version must give exactly the rows that the test works out from the tables.
+`PassedOverTest` trusts neither input. In 175 random chains of reports no millisecond may be skipped, and in 125 chains of tables the old version must give exactly the rows that the test works out from the tables.
 `RowsWithNoFactTest` has the two cases above on a fleet, with three mutants. We did not measure the probe on large tables.

@@ -32,12 +32,14 @@ class PassedOverTest {
 
   private record Deadline(Object parcel, long time) {}
 
-  /** P is the period. */
+  /** P is the period, and R a random offset. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "tick($P, w), n = count : { scan{at: u}, a < u, u <= b }",
         "slot(w, n)",
+        "tick(1, w), (w + $R) % 12 < 1, n = count : { scan{at: u}, w - 12 < u, u <= w }",
+        "tick(1, w), grace(\"shift\", s), w % 12 = s, n = count : { scan{at: u}, w - 12 < u, u <= w }",
         "tick($P, w), n = count : { scan{at: u}, a + 1 <= u, u < b + 1 }",
         "tick(1, w), w % $P = 0, n = count : { scan{at: u}, a < u, u <= b }",
         "tick($P, w), n = count : { last(_, u), a < u, u <= b }"
@@ -157,7 +159,10 @@ class PassedOverTest {
         o(a, b, n) :- a = w - $P, b = w, %s.
         """
             .formatted(body)
-            .replace("$P", "" + List.of(1, 2, 5, 12, 24).get(random.nextInt(5)));
+            .replace("$R", "" + random.nextInt(12))
+            .replace(
+                "$P",
+                body.contains("12") ? "12" : "" + List.of(1, 2, 5, 12, 24).get(random.nextInt(5)));
     return caseOf(text, scans, random);
   }
 
@@ -174,7 +179,11 @@ class PassedOverTest {
                         random.nextInt(6) == 0 ? "express" : "standard"))
             .distinct()
             .toList();
-    List<List<Object>> grace = List.of(List.of("express", 2L), List.of("standard", 20L));
+    List<List<Object>> grace =
+        List.of(
+            List.of("express", 2L),
+            List.of("standard", 20L),
+            List.of("shift", random.nextLong(2, 12)));
     return new Case(
         SCHEMA, Map.of("expected", expected, "grace", grace), List.of("d1"), text, 0, scans);
   }

@@ -174,7 +174,11 @@ public final class ClockBounds {
       ClockBounds next, TableChange tables, String output, long clock, long at) {
     long lastTick = Time.NEVER;
     for (TickWindow window : tickWindows(output, clock)) {
-      lastTick = Math.max(lastTick, window.lastTickBefore(next.tickWindows(output, clock), clock));
+      List<TickWindow> following =
+          window.isFilteredBy(tables.nextTables(), analysis.needs())
+              ? List.of()
+              : next.tickWindows(output, clock);
+      lastTick = Math.max(lastTick, window.lastTickBefore(following, clock));
     }
     var change = new PassedOver(lastTick, tables.nextTables(), at, Time.FOR_EVER);
     long lastDeadline =
@@ -221,7 +225,7 @@ public final class ClockBounds {
 
   /** One for each period of which a tick can be a positive fact, as it is around a time. */
   private List<TickWindow> tickWindows(String output, long near) {
-    var sparse = new LinkedHashMap<String, Boolean>();
+    var filters = new LinkedHashMap<String, List<Literal>>();
     if (near >= 0
         && analysis.program().relations().values().stream()
             .anyMatch(one -> one.kind() instanceof Relation.Tick)) {
@@ -231,39 +235,26 @@ public final class ClockBounds {
               output,
               (body, literal) -> {
                 if (literal instanceof Literal.Atom atom) {
-                  sparse.merge(atom.relation(), isPicked(atom, body), Boolean::logicalOr);
+                  filters
+                      .computeIfAbsent(atom.relation(), _ -> new ArrayList<>())
+                      .addAll(TickWindow.filterOf(atom, body, analysis.needs()));
                 }
                 return List.of(literal);
               });
     }
     var windows = new ArrayList<TickWindow>();
-    sparse.forEach(
-        (name, isSparse) -> {
+    filters.forEach(
+        (name, filter) -> {
           if (analysis.program().relation(name).kind() instanceof Relation.Tick(long period, _)) {
             long tick = near - near % period + period;
             long first = firstRead(output, tick);
             long last = lastRead(output, name, tick);
             long before = first < -LookBack.LAST_CLOCK / 2 ? Time.FOR_EVER : tick - first;
             long after = last == Time.FOR_EVER ? last : Math.max(last, tick) - tick;
-            windows.add(new TickWindow(period, before, after, isSparse));
+            windows.add(new TickWindow(period, before, after, filter));
           }
         });
     return windows;
-  }
-
-  /** Whether some equation of the body tests what follows from the atom's columns alone. */
-  private static boolean isPicked(Literal.Atom atom, List<Literal> body) {
-    List<Literal> equations =
-        body.stream()
-            .filter(
-                one ->
-                    one instanceof Literal.Comparison test
-                        && test.operator() == Literal.Operator.EQUAL)
-            .toList();
-    Set<Term.Variable> own = Variables.of(atom);
-    Set<Term.Variable> following = Variables.bound(equations, own);
-    return equations.stream().filter(one -> following.containsAll(Variables.of(one))).count()
-        > following.size() - own.size();
   }
 
   /** The least clock that the derivations with a positive fact from this time on can read. */
