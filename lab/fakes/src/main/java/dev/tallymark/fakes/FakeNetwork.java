@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -121,6 +122,17 @@ public final class FakeNetwork {
     if (fires(weather.duplicate(), Fault.DUPLICATED)) {
       arrive(inOrder + holdBack(), message);
     }
+  }
+
+  /** A process has ended. The nodes that it has talked to see its sockets close. */
+  void hangUp(String node) {
+    lastArrivals.keySet().stream()
+        .filter(link -> link.from().equals(node))
+        .map(Link::to)
+        .sorted()
+        .map(world::machine)
+        .filter(Objects::nonNull)
+        .forEach(machine -> machine.hungUp(node));
   }
 
   private long holdBack() {

@@ -12,8 +12,10 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -106,6 +108,7 @@ public final class Machine<T> {
     if (running != null) {
       running = null;
       world.count(Fault.CRASH);
+      world.network().hangUp(name);
     }
   }
 
@@ -176,6 +179,14 @@ public final class Machine<T> {
     }
   }
 
+  void hungUp(String node) {
+    Incarnation incarnation = running;
+    if (incarnation != null) {
+      incarnation.hangUpWatchers.forEach(
+          watcher -> incarnation.after(1, () -> watcher.accept(node)));
+    }
+  }
+
   private void diskFailed(Disk.Failure failure) {
     running = null;
     if (failure.kind() == Disk.Failure.Kind.CORRUPT) {
@@ -193,6 +204,7 @@ public final class Machine<T> {
 
   private final class Incarnation implements Clock, Network {
     private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
+    private final List<Consumer<String>> hangUpWatchers = new ArrayList<>();
     private final Deque<Runnable> held = new ArrayDeque<>();
     // Steady clocks of different processes have nothing to do with each other.
     private final long steadyOffset = random.nextLong(1_000_000) - world.now();
@@ -242,6 +254,11 @@ public final class Machine<T> {
       if (running == this) {
         world.network().send(new Envelope(name, to, topic, body));
       }
+    }
+
+    @Override
+    public void watchHangUps(Consumer<String> watcher) {
+      hangUpWatchers.add(watcher);
     }
 
     @Override

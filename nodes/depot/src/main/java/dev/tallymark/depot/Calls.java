@@ -85,6 +85,10 @@ final class Calls {
     }
   }
 
+  boolean isEmpty() {
+    return calls.isEmpty();
+  }
+
   void retryAll() {
     new LinkedHashMap<>(calls).forEach(this::attempt);
   }

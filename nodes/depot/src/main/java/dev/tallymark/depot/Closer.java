@@ -91,7 +91,7 @@ final class Closer {
     // A depot that has never closed has not been out, and one that closed before 1970 long has.
     long outage =
         lastClose == Time.NEVER ? 0 : lead.now() - allowance - SECOND - Math.max(lastClose, 0);
-    hold(graceForRetries(outage));
+    hold(lastClose == Time.NEVER ? RETRY_GRACE_MILLIS : graceAfterTakeover(outage));
     sleep(holdUntil - clock.steadyMillis());
   }
 
@@ -175,6 +175,16 @@ final class Closer {
             }
           });
     }
+  }
+
+  /**
+   * The site's nodes hold their calls through a quick takeover, so only those that went to the lost
+   * node must be sent again. Half of what is left of the allowance counts toward their grace.
+   */
+  private long graceAfterTakeover(long outage) {
+    long away = Math.max(outage, lead.outageMillis());
+    long left = away < SHORT_PAUSE_MILLIS ? allowance - away : 0;
+    return Math.max(SHORT_GRACE_MILLIS, graceForRetries(outage) - Math.max(0, left) / 2);
   }
 
   private static long graceForRetries(long outage) {

@@ -130,6 +130,15 @@ public interface Depot {
 
   Health health();
 
+  /** The longest that a hand-over takes. */
+  long HAND_OVER_MILLIS = 3000;
+
+  /**
+   * Prepares for the end of this process: a spare takes its place, if there is one, and the calls
+   * that it holds are answered. Calls back when it may stop.
+   */
+  void handOver(Runnable done);
+
   /** False from a start until it has copied its partner's ledger of disclosures. */
   default boolean hasLedger() {
     return true;

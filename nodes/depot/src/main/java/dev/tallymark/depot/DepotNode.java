@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class DepotNode implements Depot {
   private static final String NOT_LISTED = "the catalog does not list this node in any site yet";
 
+  private static final long HAND_OVER_LOOK_MILLIS = 20;
+
   private final Host host;
   private final Genesis genesis;
   private final Catalog catalog;
@@ -73,6 +75,7 @@ public final class DepotNode implements Depot {
     calls = new Calls(host, new Routing());
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
+    host.network().watchHangUps(this::hungUp);
     LogEndReplies.serve(host, catalog, committed);
     RevisionReport.serve(
         host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
@@ -212,6 +215,30 @@ public final class DepotNode implements Depot {
   }
 
   @Override
+  public void handOver(Runnable done) {
+    if (site == null) {
+      done.run();
+      return;
+    }
+    site.member.leave();
+    awaitHandOver(site.member, host.clock().steadyMillis() + HAND_OVER_MILLIS, done);
+  }
+
+  private void awaitHandOver(Member member, long deadline, Runnable done) {
+    host.clock()
+        .after(
+            HAND_OVER_LOOK_MILLIS,
+            () -> {
+              boolean isNeeded = member.canBeReplaced() || (member.isSpare() && !calls.isEmpty());
+              if (isNeeded && host.clock().steadyMillis() < deadline) {
+                awaitHandOver(member, deadline, done);
+              } else {
+                done.run();
+              }
+            });
+  }
+
+  @Override
   public boolean hasLedger() {
     return site != null && site.disclosure.hasLedger();
   }
@@ -283,6 +310,12 @@ public final class DepotNode implements Depot {
   private void receive(String from, byte[] body) {
     if (site != null) {
       site.member.receive(from, body);
+    }
+  }
+
+  private void hungUp(String node) {
+    if (site != null) {
+      site.member.hungUp(node);
     }
   }
 
@@ -389,6 +422,11 @@ public final class DepotNode implements Depot {
     @Override
     public void answered(long id, byte[] result) {
       calls.answer(id, Response.decode(result));
+    }
+
+    @Override
+    public boolean holdsCalls() {
+      return !calls.isEmpty();
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the main methods of a fleet's processes share. They end only by being killed. */
+/** What the main methods of a fleet's processes share. They end only by a signal. */
 public final class Daemon {
   @FunctionalInterface
   public interface Service {

@@ -22,7 +22,9 @@ public final class NodeMain {
         dir,
         name,
         () -> {
-          new NodeServer(dir, name, data).start();
+          var server = new NodeServer(dir, name, data);
+          server.start();
+          Runtime.getRuntime().addShutdownHook(new Thread(server::handOver, "hand-over"));
           // Keeps a small node's heap near what it needs: without it a hub's heap reached 843 MiB
           // with 39 alive. It is off unless set, because it is meant for the serial collector, and
           // each sweep takes about 25 ms. `up` turns it on for depots, except with --busy-depots.

@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
@@ -37,6 +38,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +73,7 @@ final class NodeServer {
   private final Moves moves;
   private final Switchboard board;
   private final Transport transport;
+  private Optional<Supervisor<Depot>> depotSupervisor = Optional.empty();
 
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
     this.dir = dir;
@@ -118,6 +122,7 @@ final class NodeServer {
           Api.depot(loop, self.name(), depot, genesis, supervisor, access, listedAsManual);
       Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
+      depotSupervisor = Optional.of(supervisor);
     } else {
       var supervisor =
           supervise(
@@ -132,6 +137,23 @@ final class NodeServer {
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
     }
+  }
+
+  /** Returns once the fleet can do without this node, or cannot be made to. */
+  void handOver() {
+    depotSupervisor.ifPresent(this::handOver);
+  }
+
+  private void handOver(Supervisor<Depot> supervisor) {
+    var done = new CompletableFuture<Boolean>();
+    Runnable finish = () -> done.complete(true);
+    loop.execute(
+        () ->
+            supervisor
+                .running()
+                .ifPresentOrElse(
+                    it -> it.life().enter(() -> it.machines().role().handOver(finish)), finish));
+    done.completeOnTimeout(false, Depot.HAND_OVER_MILLIS, TimeUnit.MILLISECONDS).join();
   }
 
   private <R> Supervisor<R> supervise(RocksSettings settings, Function<Host, Machines<R>> make) {
@@ -157,6 +179,7 @@ final class NodeServer {
 
     Api.addRecentCloses(routes, supervisor, access, closes::json);
     board.heed(() -> membership(supervisor));
+    transport.watchHangUps(supervisor::hungUp);
     moves.whenSuperseded(
         () ->
             supervisor.retire(

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +37,7 @@ import javax.net.ssl.SSLContext;
  * classes a node needs and keep them in a cache that all nodes share.
  */
 public final class Rehearsal {
-  public static final List<String> NODES = List.of("d000-a", "d000-b", "t0");
+  public static final List<String> NODES = List.of("d000-a", "d000-b", "d000-c", "t0");
 
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -83,7 +84,7 @@ public final class Rehearsal {
 
   private void play(FleetDir dir) throws IOException, InterruptedException {
     var here = List.of(Address.LOOPBACK);
-    var blueprint = new Blueprint(1, 0, 1, 1, OptionalLong.empty(), false, here, here);
+    var blueprint = new Blueprint(1, 1, 1, 1, OptionalLong.empty(), false, here, here);
     Iterator<Integer> ports = freePorts(blueprint.ports()).iterator();
     FleetDir.writeJson(dir.fleetFile(), blueprint.place(tokens, _ -> ports.next()));
     FleetDir.write(dir.schemaFile(), SCHEMA.getBytes(UTF_8));
@@ -92,8 +93,10 @@ public final class Rehearsal {
     Files.createDirectories(requireNonNull(dir.log("t0").getParent()));
     FleetConfig config = dir.config();
     PermitFile.grantAtFounding(dir, config, config.nodes());
+    var servers = new ArrayList<NodeServer>();
     for (Endpoint node : config.nodes()) {
-      new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name())).start();
+      servers.add(new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name())));
+      servers.getLast().start();
     }
     if (new Keys(dir).authority().orElse(null) instanceof String pem) {
       sockets = trusting(pem);
@@ -103,6 +106,8 @@ public final class Rehearsal {
     call(depot, "GET /v1/health", "", "serving");
     call(tally, "PUT /v1/programs/p", PROGRAM, "since");
     call(depot, "POST /v1/facts/scan", FACT, "acked");
+    call(config.process("d000-c"), "POST /v1/facts/scan", FACT, "acked");
+    servers.getFirst().handOver();
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
     call(config.process("d000-a"), "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
     call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");

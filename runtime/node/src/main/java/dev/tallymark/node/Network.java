@@ -1,5 +1,7 @@
 package dev.tallymark.node;
 
+import java.util.function.Consumer;
+
 /**
  * Whole messages between nodes. One may be lost, delayed, reordered or repeated; one that was
  * corrupted fails the checksum of its {@link Envelope} and is never handed on.
@@ -18,4 +20,10 @@ public interface Network {
 
   /** One listener for each topic. A message that it finds malformed is dropped. */
   void listen(Topic topic, Listener listener);
+
+  /**
+   * Tells of each node whose connection has closed, as it does when its process ends. It is a hint:
+   * the node may still run, and one that has lost its power closes nothing.
+   */
+  default void watchHangUps(Consumer<String> watcher) {}
 }

@@ -1,8 +1,11 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.fleet.Change;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +25,16 @@ final class Failover {
     void reset();
 
     @Nullable Reconcile recruiting();
+
+    boolean inStep();
   }
 
-  private static final long PARTNER_SILENCE_MILLIS = 1000;
+  /** The catalog is not asked again so soon after an answer. */
+  private static final long CATALOG_FRESH_MILLIS = 150;
+
+  // The part of each second in which a planned failover may begin, clear of the closes.
+  private static final long CALM_FROM_MILLIS = 100;
+  private static final long CALM_UNTIL_MILLIS = 650;
 
   /**
    * A spare beats once a second. One that has missed a beat will do only if nobody else is left.
@@ -49,6 +59,8 @@ final class Failover {
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
+  private final PartnerWatch watch;
+  private final Alarm calm;
   private final LostPairChanges lostChanges;
   private final Sessions sessions;
 
@@ -63,6 +75,11 @@ final class Failover {
 
   private int changesWithoutStep;
   private boolean asking;
+  private long catalogFreshUntil = Long.MIN_VALUE;
+
+  /** Since when the partner has been doubted or leaving, in steady time. */
+  private OptionalLong preparingSince = OptionalLong.empty();
+
   private long slackMillis;
   private long slackUntil = Long.MIN_VALUE;
 
@@ -72,7 +89,14 @@ final class Failover {
   private boolean fenceDurable = true;
 
   Failover(
-      Self self, Peers peers, Silence outOfStep, LostPairChanges lostChanges, Sessions sessions) {
+      Self self,
+      Peers peers,
+      Silence outOfStep,
+      PartnerWatch watch,
+      LostPairChanges lostChanges,
+      Sessions sessions) {
+    this.watch = watch;
+    calm = new Alarm(self.host.clock(), this::tick);
     this.lostChanges = lostChanges;
     this.outOfStep = outOfStep;
     this.self = self;
@@ -91,6 +115,7 @@ final class Failover {
     whole &= next.epoch() == old.epoch() + 1 && next.has(self.name());
     changesWithoutStep = Math.min(changesWithoutStep + 1, MAX_DOUBLINGS);
     change = null;
+    preparingSince = OptionalLong.empty();
   }
 
   /** Else each owner in turn is replaced while it takes the call, and the call is never taken. */
@@ -99,6 +124,7 @@ final class Failover {
     slackUntil = self.host.clock().steadyMillis() + HEAVY_CALL_MILLIS;
   }
 
+  /** Looks at what is known now. It may be called at any time. */
   void tick() {
     Reconcile recruiting = sessions.recruiting();
     if (self.fencedOff()) {
@@ -107,10 +133,50 @@ final class Failover {
       if (!worthRecruiting(peers.get(recruiting.peer))) {
         sessions.reset();
       }
-    } else if (!asking && spareDue().isPresent()) {
-      // Without the catalog no pair can change, and the old one is then the best hope.
+    } else if (maySurvive()) {
+      prepare();
+      if (!asking && spareDue().isPresent()) {
+        // Without the catalog no pair can change, and the old one is then the best hope.
+        ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
+      }
+    }
+  }
+
+  /** The partner has been heard, so a spare must answer anew when it is next doubted. */
+  void partnerHeard() {
+    if (!partner().leaving) {
+      preparingSince = OptionalLong.empty();
+    }
+  }
+
+  /** Whether a spare runs, and has so much of the log that it could step in at once. */
+  boolean hasWarmSpare() {
+    return spares().anyMatch(spare -> isWarm(spare, self.log.committed()));
+  }
+
+  /**
+   * Asks the spares and the catalog whether they are there, while the partner has its last chance.
+   */
+  private void prepare() {
+    if (!watch.isDoubted() && !partner().leaving) {
+      return;
+    }
+    long since = preparingSince.orElse(now());
+    preparingSince = OptionalLong.of(since);
+    spares()
+        .filter(spare -> spare.heardAt < since)
+        .forEach(spare -> self.send(spare.name, new Message.Ping()));
+    if (partner().leaving && millisToCalm() > 0) {
+      calm.within(millisToCalm());
+    }
+    if (!asking && spares().anyMatch(spare -> !spare.silence.lasted(SPARE_SILENCE_MILLIS))) {
       ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
     }
+  }
+
+  private long millisToCalm() {
+    long phase = Math.floorMod(self.host.clock().wallMillis() - CALM_FROM_MILLIS, 1000);
+    return phase < CALM_UNTIL_MILLIS - CALM_FROM_MILLIS ? 0 : 1000 - phase;
   }
 
   private void recruit(String spare) {
@@ -139,43 +205,70 @@ final class Failover {
         });
   }
 
-  private Optional<String> spareDue() {
+  private boolean maySurvive() {
     // A catalog at another epoch would refuse the change, and so never lift the fence.
     if (!whole
         || self.fencedOff()
         || self.site().isWrittenOff()
         || self.site().epoch() != self.pair().epoch()) {
-      return Optional.empty();
+      return false;
     }
     // Its partner's copy is not given up for one that may yet turn out to be damaged.
     if (!self.host.disk().isChecked() || self.oldCopies.lacking().isPresent()) {
-      return Optional.empty();
+      return false;
     }
-    if (!lostChanges.areRuledOut()) {
+    return !self.isLeaving() && lostChanges.areRuledOut();
+  }
+
+  private Optional<String> spareDue() {
+    if (!maySurvive() || sessions.recruiting() != null) {
       return Optional.empty();
     }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
-    boolean due = outOfStep.lasted(slack() + (partnerSilent() ? PARTNER_SILENCE_MILLIS : patience));
-    return peers.all().stream()
-        .filter(peer -> due && !self.pair().has(peer.name) && worthRecruiting(peer))
-        .filter(peer -> peer.since <= reconciledIn)
+    boolean stuck = !sessions.inStep() && outOfStep.lasted(slack() + patience);
+    boolean going = isPartnerGone() || (partner().leaving && millisToCalm() == 0);
+    // A spare's fresh answer also shows that it is not this node which has stopped hearing.
+    long since = preparingSince.orElse(Long.MAX_VALUE);
+    return spares()
+        .filter(peer -> (stuck || (going && peer.heardAt >= since)) && worthRecruiting(peer))
         .max(Comparator.comparingLong(peer -> peer.length))
         .map(peer -> peer.name);
   }
 
+  private boolean isPartnerGone() {
+    boolean mayBeWorking = slack() > 0 && !outOfStep.lasted(Patience.MOST_MILLIS + slack());
+    return watch.isSilent() && (partner().hungUp || !mayBeWorking);
+  }
+
+  private Stream<Peers.Peer> spares() {
+    return peers.all().stream()
+        .filter(peer -> !self.pair().has(peer.name) && peer.since <= reconciledIn);
+  }
+
   private boolean worthRecruiting(Peers.Peer spare) {
-    return partnerSilent()
-        ? !spare.silence.lasted(SPARE_SILENCE_MILLIS)
-        : !spare.silence.lasted(SPARE_BEAT_MILLIS)
-            && spare.length + WARM_ENTRIES >= peers.get(self.partner()).length;
+    if (watch.isSilent()) {
+      return !spare.leaving && !spare.hungUp && !spare.silence.lasted(SPARE_SILENCE_MILLIS);
+    }
+    return isWarm(spare, partner().length);
+  }
+
+  private static boolean isWarm(Peers.Peer spare, long length) {
+    return !spare.leaving
+        && !spare.hungUp
+        && !spare.silence.lasted(SPARE_BEAT_MILLIS)
+        && spare.length + WARM_ENTRIES >= length;
   }
 
   private long slack() {
-    return self.host.clock().steadyMillis() < slackUntil ? slackMillis : 0;
+    return now() < slackUntil ? slackMillis : 0;
   }
 
-  private boolean partnerSilent() {
-    return peers.get(self.partner()).silence.lasted(PARTNER_SILENCE_MILLIS);
+  private Peers.Peer partner() {
+    return peers.get(self.partner());
+  }
+
+  private long now() {
+    return self.host.clock().steadyMillis();
   }
 
   private void fence(String spare) {
@@ -205,10 +298,15 @@ final class Failover {
   }
 
   private void ifCatalogAnswers(Runnable then, Runnable otherwise) {
+    if (now() < catalogFreshUntil) {
+      then.run();
+      return;
+    }
     asking = true;
     self.catalog.refresh(
         fresh -> {
           asking = false;
+          catalogFreshUntil = fresh ? now() + CATALOG_FRESH_MILLIS : Long.MIN_VALUE;
           (fresh ? then : otherwise).run();
         });
   }

@@ -10,6 +10,9 @@ final class Follow extends Session {
   private static final int MAX_EARLY_APPENDS = 1024;
   private static final long MAX_EARLY_WEIGHT = 16 << 20;
 
+  /** An owner that sends entries at least this often is missed as soon as it stops. */
+  private static final long BUSY_GAP_MILLIS = 80;
+
   private final Message.Invitation invitation;
   private final Message.State state;
   private final Runnable onAdopted;
@@ -24,11 +27,14 @@ final class Follow extends Session {
   private boolean syncing;
   private long durable;
   private long probe;
+  private long grewAt;
+  private long lastGapMillis = Long.MAX_VALUE;
 
   Follow(Self self, String peer, Message.Hello hello, Runnable onAdopted) {
     super(self, peer, Self.freshName(self.host));
     invitation = hello.invitation();
     this.onAdopted = onAdopted;
+    grewAt = self.host.clock().steadyMillis();
     state =
         new Message.State(
             invitation,
@@ -55,6 +61,14 @@ final class Follow extends Session {
   /** Whether the owner has begun to lead. */
   boolean streaming() {
     return streaming;
+  }
+
+  /** When the owner should next be heard. It closes, or asks for an answer, on each second. */
+  long millisToNextWord() {
+    long toSecond = self.time.millisToPartnersSecond();
+    long quiet = self.host.clock().steadyMillis() - grewAt;
+    boolean busy = lastGapMillis <= BUSY_GAP_MILLIS && quiet <= BUSY_GAP_MILLIS;
+    return busy ? Math.min(toSecond, BUSY_GAP_MILLIS - PartnerWatch.LEEWAY_MILLIS) : toSecond;
   }
 
   void greet() {
@@ -127,6 +141,11 @@ final class Follow extends Session {
     }
     self.log.commit(append.committed());
     self.log.uncacheCommittedFacts();
+    if (self.log.length() > before) {
+      long now = self.host.clock().steadyMillis();
+      lastGapMillis = now - grewAt;
+      grewAt = now;
+    }
     if (self.log.length() == before) {
       acknowledge();
     } else {

@@ -10,6 +10,7 @@ import dev.tallymark.node.CloseTrace;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,12 @@ public final class Lead extends Session {
 
   private final Log log;
   private final Clock clock;
-  private final Runnable onCommit;
+
+  /** Is told the weight of what has been committed. */
+  private final LongConsumer onCommit;
+
+  private final Runnable onQuestion;
+  private final long outageMillis;
   private final Alarm resend;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>();
@@ -51,9 +57,11 @@ public final class Lead extends Session {
   private @Nullable Awaited awaited;
   private boolean spoke;
 
-  Lead(Reconcile opening, Runnable onCommit) {
+  Lead(Reconcile opening, long outageMillis, LongConsumer onCommit, Runnable onQuestion) {
     super(opening.self, opening.peer, opening.name);
     this.onCommit = onCommit;
+    this.onQuestion = onQuestion;
+    this.outageMillis = outageMillis;
     log = self.log;
     clock = self.host.clock();
     sent = durable = replicaHeld = replicaDurable = log.length();
@@ -108,6 +116,14 @@ public final class Lead extends Session {
     return self.time;
   }
 
+  /**
+   * How long this process had been out of step when the session began. Ages, if it has just
+   * started.
+   */
+  public long outageMillis() {
+    return outageMillis;
+  }
+
   public String replica() {
     return peer;
   }
@@ -136,6 +152,10 @@ public final class Lead extends Session {
       probe();
     }
     spoke = false;
+  }
+
+  boolean awaitsReply() {
+    return !isAnswered(sent, probe);
   }
 
   void probe() {
@@ -191,11 +211,13 @@ public final class Lead extends Session {
     if (committed > log.committed()) {
       traceClose(CloseTrace.Step.COMMITTED, log.committed(), committed);
       log.commit(committed);
+      long weightBefore = weightInFlight;
       while (!flights.isEmpty() && flights.getFirst().end() <= committed) {
         weightInFlight -= flights.removeFirst().weight();
       }
+      long weight = weightBefore - weightInFlight;
       release(commitWaiters, committed);
-      onCommit.run();
+      onCommit.accept(weight);
     }
   }
 
@@ -215,6 +237,7 @@ public final class Lead extends Session {
     send(
         new Message.Append(
             name, log.point(from), entries, log.committed(), probe, clock.wallMillis()));
+    onQuestion.run();
     if (awaited == null) {
       watch(MIN_RESEND_MILLIS);
     }

@@ -30,6 +30,9 @@ public final class Member {
 
     void answered(long id, byte[] result);
 
+    /** Whether any of this node's clients waits for an answer. */
+    boolean holdsCalls();
+
     /** Whether values may have been disclosed that this node's ledger does not count yet. */
     boolean lacksLedger();
   }
@@ -44,12 +47,17 @@ public final class Member {
   static final long IN_STEP_MILLIS = 3500;
   private static final long HEAVY_WEIGHT = 1 << 20;
 
+  /** Spares are told to fetch once a second, and whenever this much more has been committed. */
+  private static final long SPARE_LAG_WEIGHT = 64 << 10;
+
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
   private final Orientation orientation;
   private final LostPairChanges lostChanges;
   private final Failover failover;
+  private final Patience patience;
+  private final PartnerWatch watch;
   private final Mending mending;
   private final NewLogGuard newLog;
   private final Listener listener;
@@ -61,6 +69,8 @@ public final class Member {
   private boolean ofAnotherHistory;
 
   private long sinceBeatMillis = SLOW_TICK_MILLIS;
+  private long inStepAt;
+  private long spareLagWeight;
 
   public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
     this.listener = listener;
@@ -72,7 +82,10 @@ public final class Member {
     mending = new Mending(self, peers, () -> enter(null));
     newLog = new NewLogGuard(self, peers);
     lostChanges = new LostPairChanges(self, peers);
-    failover = new Failover(self, peers, outOfStep, lostChanges, steps);
+    patience = new Patience(host.clock());
+    watch = new PartnerWatch(host.clock(), patience, steps);
+    failover = new Failover(self, peers, outOfStep, watch, lostChanges, steps);
+    inStepAt = host.clock().steadyMillis() - Integer.MAX_VALUE;
   }
 
   public void start() {
@@ -126,6 +139,10 @@ public final class Member {
     return self.pair().owner();
   }
 
+  public boolean isSpare() {
+    return !self.isMember();
+  }
+
   public Optional<Lead> lead() {
     return session instanceof Lead lead ? Optional.of(lead) : Optional.empty();
   }
@@ -140,6 +157,32 @@ public final class Member {
 
   public void call(long id, byte[] request) {
     self.send(owner(), new Message.Call(id, request));
+    expectWordIn(0);
+  }
+
+  /** The socket of another node has closed. */
+  public void hungUp(String node) {
+    if (peers.has(node) && peers.includeSpares() && !isRetired()) {
+      peers.get(node).hungUp = true;
+      if (node.equals(watched())) {
+        watch.hungUp();
+      }
+    }
+  }
+
+  /** Tells the site that this process is about to stop, so that a spare takes its place. */
+  public void leave() {
+    self.leave();
+    peers.all().forEach(this::beat);
+  }
+
+  /** Whether it is a member, and both its partner and a spare are there to go on without it. */
+  public boolean canBeReplaced() {
+    return self.isMember()
+        && !isRetired()
+        && !watch.isSilent()
+        && !peers.get(self.partner()).leaving
+        && failover.hasWarmSpare();
   }
 
   public void answer(String to, long id, byte[] result) {
@@ -201,7 +244,48 @@ public final class Member {
 
   private void receive(Peers.Peer from, Message message) {
     from.silence.broken();
+    from.hungUp = false;
+    from.heardAt = self.host.clock().steadyMillis();
+    boolean isWatched = from.name.equals(watched());
+    if (isWatched) {
+      watch.heard();
+      failover.partnerHeard();
+    }
+    dispatch(from, message);
+    if (isWatched) {
+      expectNextWord();
+    }
+  }
+
+  private void expectNextWord() {
+    if (session instanceof Lead lead ? lead.awaitsReply() : listener.holdsCalls()) {
+      expectWordIn(0);
+    } else if (session instanceof Follow follow && follow.streaming()) {
+      expectWordIn(follow.millisToNextWord());
+    }
+  }
+
+  /** A member watches its partner, and a spare the owner. */
+  private String watched() {
+    return self.partner();
+  }
+
+  /** Without a spare nothing could be done about a partner that has stopped. */
+  private void expectWordIn(long millis) {
+    if (peers.includeSpares() && !isRetired()) {
+      watch.expectWordIn(millis);
+    }
+  }
+
+  private void dispatch(Peers.Peer from, Message message) {
     switch (message) {
+      case Message.Ping() -> {
+        self.send(from.name, new Message.Pong());
+        if (self.isMember() && !self.pair().has(from.name)) {
+          expectWordIn(-PartnerWatch.LEEWAY_MILLIS); // the spare has waited already
+        }
+      }
+      case Message.Pong() -> failover.tick();
       case Message.Beat beat -> onBeat(from, beat);
       case Message.Hello hello -> onHello(from.name, hello);
       case Message.State state -> {
@@ -230,6 +314,7 @@ public final class Member {
       boolean wasInStep = inStep();
       session.receive(message);
       if (streaming()) {
+        inStepAt = self.host.clock().steadyMillis();
         outOfStep.broken();
         lostChanges.ruleOut();
         if (!wasInStep) {
@@ -243,17 +328,26 @@ public final class Member {
 
   private void onBeat(Peers.Peer from, Message.Beat beat) {
     boolean strangers = beat.incarnation() != from.incarnation || beat.echo() != self.incarnation;
+    boolean beginsToServe = beat.serving() && !(from.serving && beat.pair().equals(from.pair));
     peers.heard(from, beat, self.incarnation);
     learn(beat.pair());
     if (strangers) {
       beat(from);
       if (session instanceof Lead lead && lead.peer.equals(from.name)) {
         lead.probe(); // if the replica has restarted, this brings a Gone at once
+      } else if (session instanceof Follow follow && follow.streaming() && peers.includeSpares()) {
+        follow.probe();
       }
     }
     open();
     if (beat.serving() && beat.pair().equals(self.pair())) {
       warm(from.name, beat);
+      if (beginsToServe && !self.isMember()) {
+        listener.changed(); // the calls that it holds can go on
+      }
+    }
+    if (beat.leaving()) {
+      failover.tick();
     }
   }
 
@@ -313,8 +407,9 @@ public final class Member {
       peers.follow(self.site(), pair);
       self.note("learns that the pair is " + pair.owner() + " and " + pair.replica());
       failover.pairChanged(old, pair);
+      watch.reset();
       outOfStep.broken();
-      peers.all().forEach(peer -> peer.serving = false);
+      peers.all().forEach(peer -> peer.serving &= pair.equals(peer.pair));
       steps.reset();
     }
   }
@@ -376,11 +471,12 @@ public final class Member {
     peers.passed(passedMillis);
     outOfStep.tick(passedMillis);
     sinceBeatMillis += passedMillis;
-    boolean everyone = sinceBeatMillis >= SLOW_TICK_MILLIS || !orientation.done();
+    boolean everyone =
+        sinceBeatMillis > SLOW_TICK_MILLIS - FAST_TICK_MILLIS / 2 || !orientation.done();
     sinceBeatMillis = everyone ? 0 : sinceBeatMillis;
     for (Peers.Peer peer : peers.all()) {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
-      if (partner ? !inStep() : everyone) {
+      if (partner ? !inStep() || self.isLeaving() : everyone) {
         beat(peer);
       }
     }
@@ -389,6 +485,8 @@ public final class Member {
     }
     if (inStep()) {
       peers.forgetCommits();
+    } else if (self.isMember()) {
+      expectWordIn(FAST_TICK_MILLIS);
     }
     if (session instanceof Lead lead) {
       lead.heartbeat();
@@ -409,16 +507,37 @@ public final class Member {
 
     // On the same instants as the closes, so that an idle process wakes once for both.
     boolean watchful =
-        !orientation.done() || (self.isMember() && (peers.includeSpares() || !streaming()));
+        !orientation.done() || (self.isMember() && (watch.isDoubted() || !streaming()));
     long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
     long wall = self.host.clock().wallMillis();
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
-    self.host.clock().after(delay, () -> tick(delay));
+    long due = self.host.clock().steadyMillis() + delay;
+    self.host
+        .clock()
+        .after(
+            delay,
+            () -> {
+              patience.noteDelay(self.host.clock().steadyMillis() - due);
+              tick(delay);
+            });
+  }
+
+  private void committed(long weight) {
+    listener.committed();
+    spareLagWeight += weight;
+    if (spareLagWeight >= SPARE_LAG_WEIGHT) {
+      beatSpares();
+    }
+  }
+
+  private void beatSpares() {
+    spareLagWeight = 0;
+    peers.all().stream().filter(peer -> !self.pair().has(peer.name)).forEach(this::beat);
   }
 
   private void beat(Peers.Peer to) {
     Log log = self.log;
-    boolean serving = session instanceof Lead && !outOfStep.lasted(SLOW_TICK_MILLIS);
+    boolean serving = session instanceof Lead && inStep() && !watch.isSilent();
     Point committed = ofAnotherHistory ? new Point(0, log.name()) : log.point(log.committed());
     if (!isRetired()) {
       self.send(
@@ -429,6 +548,7 @@ public final class Member {
               self.pair(),
               self.standing().fenced(),
               serving,
+              self.isLeaving(),
               log.name(),
               ofAnotherHistory ? 0 : log.length(),
               committed,
@@ -494,7 +614,33 @@ public final class Member {
   }
 
   /** Where sessions and the failover report back. */
-  private final class Steps implements Reconcile.Listener, Failover.Sessions {
+  private final class Steps
+      implements Reconcile.Listener, Failover.Sessions, PartnerWatch.Listener {
+    @Override
+    public void ping() {
+      self.send(watched(), new Message.Ping());
+    }
+
+    /** A partner that is not in step yet may be busy with a copy. */
+    @Override
+    public long patienceMillis() {
+      return streaming() || !self.isMember() ? patience.millis() : Patience.MOST_MILLIS;
+    }
+
+    @Override
+    public void worsened() {
+      if (self.isMember()) {
+        failover.tick();
+      } else {
+        self.send(self.pair().replica(), new Message.Ping());
+      }
+    }
+
+    @Override
+    public boolean inStep() {
+      return Member.this.inStep();
+    }
+
     @Override
     public void reconciled(Reconcile opening) {
       if (opening.recruits()) {
@@ -508,10 +654,11 @@ public final class Member {
       adopted();
       self.note("leads, with " + opening.peer);
       outOfStep.broken();
-      var lead = new Lead(opening, listener::committed);
+      long outage = self.host.clock().steadyMillis() - inStepAt;
+      var lead = new Lead(opening, outage, Member.this::committed, () -> expectWordIn(0));
       enter(lead);
       lead.probe();
-      peers.all().stream().filter(peer -> !self.pair().has(peer.name)).forEach(Member.this::beat);
+      beatSpares();
     }
 
     void adopted() {

@@ -18,6 +18,7 @@ sealed interface Message {
    *
    * @param echo the receiver's incarnation, which shows that this was sent since it started
    * @param serving the sender owns a pair that is in step
+   * @param leaving the sender has been told to stop
    * @param termId the last of its {@link Ancestry}
    * @param hadLog the sender's disk shows that the depot is not a new one. Only a node with no
    *     entries is told so.
@@ -28,6 +29,7 @@ sealed interface Message {
       Pair pair,
       boolean fenced,
       boolean serving,
+      boolean leaving,
       long log,
       long length,
       Point committed,
@@ -98,6 +100,13 @@ sealed interface Message {
 
   /** A call of this weight is about to occupy the members, so silence means less for a while. */
   record Heavy(long weight) implements Message {}
+
+  /**
+   * Asks whether the receiver runs. The sender misses a word of its partner's, or of the owner's.
+   */
+  record Ping() implements Message {}
+
+  record Pong() implements Message {}
 
   /** A client's call, forwarded to the owner. */
   record Call(long id, byte[] request) implements Message {}

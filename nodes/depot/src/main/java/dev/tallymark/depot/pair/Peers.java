@@ -31,6 +31,15 @@ final class Peers {
     /** The pair that it last said it knows of. */
     @Nullable Pair pair;
 
+    /** Its process has been told to stop. */
+    boolean leaving;
+
+    /** Its socket has closed, and it has not been heard since. */
+    boolean hungUp;
+
+    /** The steady time of its last word. */
+    long heardAt = Long.MIN_VALUE;
+
     boolean serving;
     long log;
     long length;
@@ -121,6 +130,7 @@ final class Peers {
     peer.fencedIn = Math.max(peer.fencedIn, beat.fenced() ? beat.pair().epoch() : -1);
     peer.pair = beat.pair();
     peer.serving = beat.serving();
+    peer.leaving = beat.leaving();
     peer.log = beat.log();
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();

@@ -42,6 +42,7 @@ final class Self {
   private long attempts;
   private boolean restored;
   private boolean justStarted = true;
+  private boolean leaving;
   private long createdLog = Log.UNNAMED;
   private long ledgerDue = Long.MAX_VALUE;
   private long lastForgottenEpoch = Long.MAX_VALUE;
@@ -159,6 +160,15 @@ final class Self {
       standing = next;
       next.save(host.disk());
     }
+  }
+
+  /** Whether its process has been told to stop. */
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  void leave() {
+    leaving = true;
   }
 
   boolean hasJustStarted() {

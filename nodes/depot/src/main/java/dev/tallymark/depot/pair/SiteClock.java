@@ -71,6 +71,11 @@ public final class SiteClock {
     return clock.steadyMillis() + Math.max(own(), partner);
   }
 
+  /** From 1 to 1,000: until the partner's clock shows the next whole second. */
+  long millisToPartnersSecond() {
+    return 1000 - Math.floorMod(clock.steadyMillis() + partner, 1000);
+  }
+
   /** How far this member's clock is ahead of its partner's. */
   public long gapMillis() {
     return own() - partner;

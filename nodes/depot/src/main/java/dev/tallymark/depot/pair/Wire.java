@@ -20,7 +20,7 @@ final class Wire {
     switch (message) {
       case Message.Beat m -> {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
-        out.flag(m.fenced()).flag(m.serving());
+        out.flag(m.fenced()).flag(m.serving()).flag(m.leaving());
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
         m.permit().write(out);
@@ -46,6 +46,8 @@ final class Wire {
         m.claim().ifPresent(claim -> claim.write(out));
         m.base().ifPresent(base -> base.write(out));
       }
+      case Message.Ping _ -> out.octet(15);
+      case Message.Pong _ -> out.octet(16);
       case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
       case Message.Gone m -> out.octet(3).fixed(m.session());
@@ -86,6 +88,7 @@ final class Wire {
               in.fixed(),
               in.fixed(),
               Pair.read(in),
+              in.flag(),
               in.flag(),
               in.flag(),
               in.fixed(),
@@ -133,6 +136,8 @@ final class Wire {
         yield new Message.Want(log, Point.read(in), entries);
       }
       case 14 -> offer(in);
+      case 15 -> new Message.Ping();
+      case 16 -> new Message.Pong();
       default -> throw new In.Malformed("not a message of the pair");
     };
   }

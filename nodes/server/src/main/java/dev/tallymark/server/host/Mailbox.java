@@ -5,8 +5,11 @@ import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +20,7 @@ final class Mailbox implements Network {
   private final Supervisor.Sender sender;
   private final Life life;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
+  private final List<Consumer<String>> hangUpWatchers = new ArrayList<>();
   private long malformed;
 
   Mailbox(Supervisor.Sender sender, Life life) {
@@ -32,6 +36,15 @@ final class Mailbox implements Network {
   @Override
   public void listen(Topic topic, Listener listener) {
     Invariant.check(listeners.put(topic, listener) == null, "a topic has one listener");
+  }
+
+  @Override
+  public void watchHangUps(Consumer<String> watcher) {
+    hangUpWatchers.add(watcher);
+  }
+
+  void hungUp(String node) {
+    life.enter(() -> hangUpWatchers.forEach(watcher -> watcher.accept(node)));
   }
 
   void deliver(Envelope envelope) {

@@ -179,6 +179,12 @@ public final class Supervisor<R> {
     requireNonNull(snapshots).take(done);
   }
 
+  public void hungUp(String node) {
+    if (mailbox != null) {
+      mailbox.hungUp(node);
+    }
+  }
+
   public void deliver(Envelope envelope) {
     if (mailbox != null && running().filter(it -> it.admits(envelope)).isPresent()) {
       mailbox.deliver(envelope);

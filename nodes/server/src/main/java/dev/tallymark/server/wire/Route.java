@@ -60,11 +60,14 @@ final class Route {
     takeHeld().forEach(connection::send);
   }
 
-  void lose(Connection connection) {
-    if (current == connection) {
-      current = null;
-      callIfNeeded();
+  /** Says whether that was the connection in use. */
+  boolean lose(Connection connection) {
+    if (current != connection) {
+      return false;
     }
+    current = null;
+    callIfNeeded();
+    return true;
   }
 
   private List<byte[]> takeHeld() {

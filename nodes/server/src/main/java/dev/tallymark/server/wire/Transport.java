@@ -26,6 +26,7 @@ public final class Transport {
   private final Connection.Listener listener = new Arrivals();
   private final ObjIntConsumer<Envelope> meter;
   private Consumer<Envelope> receiver = _ -> {};
+  private Consumer<String> hangUps = _ -> {};
 
   /** There is a proxy if {@link #PROXY} has an address. The meter is told of each frame sent. */
   public Transport(
@@ -46,6 +47,11 @@ public final class Transport {
       route(PROXY).keepOpen();
     }
     return board.listen(address, listener);
+  }
+
+  /** The watcher is told of each peer whose connection in use has closed. */
+  public void watchHangUps(Consumer<String> watcher) {
+    hangUps = watcher;
   }
 
   public void send(String to, Topic topic, byte[] body) {
@@ -87,8 +93,8 @@ public final class Transport {
     @Override
     public void closed(Connection connection) {
       Route route = routes.get(connection.peer());
-      if (route != null) {
-        route.lose(connection);
+      if (route != null && route.lose(connection)) {
+        hangUps.accept(connection.peer());
       }
     }
   }

@@ -113,6 +113,11 @@ class ApiTest {
 
   private final class EndlessDepot implements Depot {
     @Override
+    public void handOver(Runnable done) {
+      done.run();
+    }
+
+    @Override
     public void changeSources(SourceState change, Consumer<Reply> done) {
       done.accept(new Overloaded());
     }

@@ -30,9 +30,9 @@ final class Units {
       RestartSec=1
       # The node has been removed from the fleet.
       RestartPreventExitStatus=78
-      # Whatever a node has confirmed is on its disk already.
-      KillSignal=SIGKILL
-      SuccessExitStatus=SIGKILL
+      # On SIGTERM a member hands over to a spare. Whatever it has confirmed is on its disk already.
+      TimeoutStopSec=10
+      SuccessExitStatus=143 SIGKILL
       LimitNOFILE=65536
       UMask=0077
       NoNewPrivileges=yes
