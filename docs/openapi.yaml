@@ -1314,7 +1314,9 @@ components:
         allowance_ms: {type: integer, format: int64}
         allowance_needed_ms: {type: integer, format: int64}
         backfilling: {type: integer, format: int64}
-        takes_facts: {type: boolean, description: 'As its owner last reported. See silent_ms too.'}
+        takes_facts: {type: boolean, description: 'False if its owner has said so, or if it is silent.'}
+        one_fault_away: {type: boolean, description: 'It takes facts, but no spare is ready.'}
+        builds: {type: object, additionalProperties: {type: string}}
     Troubles:
       description: 'The sites that need an operator.'
       type: array
@@ -1423,6 +1425,7 @@ components:
       required: [node, state]
       properties:
         node: {type: string}
+        build: {type: string}
         state: {type: string}
         reason: {type: string}
     Twin:

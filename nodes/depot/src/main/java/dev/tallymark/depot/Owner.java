@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import java.util.function.Supplier;
+import dev.tallymark.node.link.SiteHealth;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
@@ -67,8 +69,7 @@ final class Owner {
       Catalog catalog,
       Site site,
       Log log,
-      Lead lead,
-      Function<Lane, Readers> readers,
+      Lead lead, Supplier<SiteHealth> health, Function<Lane, Readers> readers,
       Runnable releaseFeeds) {
     this.host = host;
     this.genesis = genesis;
@@ -84,8 +85,7 @@ final class Owner {
             catalog,
             site.depot(),
             lead,
-            () -> clockSetting(log, genesis).allowanceMillis(),
-            lateness,
+            () -> clockSetting(log, genesis).allowanceMillis(), health, lateness,
             new TrafficSampler(genesis, log, streams));
     pause =
         new PausePromise(

@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.SiteClock;
 import dev.tallymark.node.Host;
@@ -26,7 +27,8 @@ final class SiteReporter {
   private final String depot;
   private final Lead lead;
   private final Supplier<OptionalLong> allowance;
-  private final LatenessMeter lateness;
+  private final Supplier<SiteHealth> health;
+private final LatenessMeter lateness;
   private final TrafficSampler traffic;
   private boolean warned;
   private boolean hasReported;
@@ -36,14 +38,14 @@ final class SiteReporter {
       Catalog catalog,
       String depot,
       Lead lead,
-      Supplier<OptionalLong> allowance,
-      LatenessMeter lateness,
+      Supplier<OptionalLong> allowance, Supplier<SiteHealth> health, LatenessMeter lateness,
       TrafficSampler traffic) {
     this.traffic = traffic;
     this.host = host;
     this.catalog = catalog;
     this.depot = depot;
     this.lead = lead;
+this.health = health;
     this.allowance = allowance;
     this.lateness = lateness;
   }
@@ -65,7 +67,7 @@ final class SiteReporter {
                 allowance.get(),
                 time.gapMillis(),
                 time.isDisputed(),
-                lead.canCommit(),
+                health.get(),
                 lateness.recent(),
                 traffic.profile())
             .encode();

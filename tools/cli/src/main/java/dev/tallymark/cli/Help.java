@@ -22,7 +22,7 @@ final class Help {
           List.of(
               "up",
               "down",
-              "status",
+              "status", "waves",
               "ingest",
               "schema",
               "static",

@@ -1,5 +1,6 @@
 package dev.tallymark.cli;
 
+import dev.tallymark.cli.remote.WavesCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AcceptLossCommand;
@@ -75,7 +76,7 @@ import picocli.CommandLine.Model.CommandSpec;
       HeldCommand.class,
       SealCommand.class,
       VerifyCommand.class,
-      StatusCommand.class,
+      StatusCommand.class, WavesCommand.class,
       IngestCommand.class,
       SchemaCommand.class,
       StaticCommand.class,

@@ -1,5 +1,8 @@
 package dev.tallymark.depot.pair;
 
+import java.util.ArrayList;
+import dev.tallymark.node.link.SiteHealth;
+import dev.tallymark.node.Build;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
@@ -137,6 +140,15 @@ public final class Member {
 
   public String owner() {
     return self.pair().owner();
+  }
+
+  /** For an owner to report. */
+  public SiteHealth siteHealth() {
+    var nodes = new ArrayList<>(List.of(new SiteHealth.Node(self.name(), Build.NAME)));
+    peers.all().stream()
+        .filter(peer -> !peer.build.isEmpty())
+        .forEach(peer -> nodes.add(new SiteHealth.Node(peer.name, peer.build)));
+    return new SiteHealth(lead().filter(Lead::canCommit).isPresent(), failover.hasWarmSpare(), nodes);
   }
 
   public boolean isSpare() {
@@ -554,7 +566,7 @@ public final class Member {
               committed,
               self.standing().ancestry().lastTermId(),
               hasNoEntries(to) && self.hasHadALog(),
-              newLog.ownPermit()));
+              newLog.ownPermit(), Build.NAME));
     }
   }
 

@@ -35,7 +35,7 @@ sealed interface Message {
       Point committed,
       long termId,
       boolean hadLog,
-      Permit permit)
+      Permit permit, String build)
       implements Message {}
 
   /**

@@ -49,6 +49,9 @@ final class Peers {
 
     Permit permit = Permit.NONE;
 
+/** Empty until it has been heard. */
+String build = "";
+
     /** It has been a node of the site since this epoch at the latest. */
     final long since;
 
@@ -135,6 +138,7 @@ final class Peers {
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();
     peer.permit = beat.permit();
+peer.build = beat.build();
     if (!abandonedTerms.contains(beat.termId())) {
       commits.merge(beat.termId(), beat.committed().position(), Math::max);
     }

@@ -24,6 +24,7 @@ final class Wire {
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
         m.permit().write(out);
+out.text(m.build());
       }
       case Message.Hello m -> {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
@@ -96,7 +97,7 @@ final class Wire {
               Point.read(in),
               in.fixed(),
               in.flag(),
-              Permit.read(in));
+              Permit.read(in), in.text());
       case 1 ->
           new Message.Hello(
               invitation(in), Pair.read(in), point(in), Point.read(in), pointIfAny(in));

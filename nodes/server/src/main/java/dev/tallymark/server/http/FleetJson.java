@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -24,7 +25,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A {@link View} of the depots, the tally nodes and the twins. */
 final class FleetJson {
-  private final View view;
+  /** An owner greets each twin every two seconds at least. */
+private static final long SILENT_MILLIS = 5_000;
+
+private final View view;
   private final List<Relation> streams;
   private final long now;
 
@@ -101,13 +105,19 @@ final class FleetJson {
       json.put("closed_ahead_through", site.status().closedAhead().orElseThrow().through());
     }
     if (view.reports().get(site.depot()) instanceof SiteReport report) {
-      json.put("takes_facts", report.takesFacts());
+      boolean takesFacts = report.health().takesFacts() && !isSilent(site);
+      json.put("takes_facts", takesFacts);
+      json.put("one_fault_away", takesFacts && !report.health().hasReadySpare());
+      ObjectNode builds = json.putObject("builds");
+      report.health().nodes().forEach(node -> builds.put(node.name(), node.build()));
       report.allowanceMillis().ifPresent(millis -> json.put("allowance_ms", millis));
       report
           .lateness()
           .allowanceToKeep(LatenessJson.USUAL_SHARE)
           .ifPresent(millis -> json.put("allowance_needed_ms", millis));
-    }
+    } else if (isSilent(site)) {
+json.put("takes_facts", false);
+}
     List<TwinView.Depot> all = heard.get(site.depot());
     if (all == null || site.isWrittenOff()) {
       return json;
@@ -133,6 +143,11 @@ final class FleetJson {
     return json.put("behind_ms", behind).put("late_facts", late);
   }
 
+  private boolean isSilent(Site site) {
+    return heard.get(site.depot()) instanceof List<TwinView.Depot> all
+        && all.stream().allMatch(depot -> depot.silentMillis() >= SILENT_MILLIS);
+  }
+
   private static TwinView.Close newest(List<TwinView.Depot> all, int stream) {
     return all.stream()
         .map(depot -> depot.close(stream))
@@ -144,7 +159,8 @@ final class FleetJson {
 
   private void tally(ObjectNode json, String node) {
     json.put("node", node);
-    switch (view.nodes().get(node)) {
+Optional.ofNullable(view.builds().get(node)).ifPresent(build -> json.put("build", build));
+switch (view.nodes().get(node)) {
       case null -> json.put("state", "unreachable");
       case Health.Serving _ -> json.put("state", "serving");
       case Health.NotServing(var reason) -> json.put("state", "catching up").put("reason", reason);

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.view;
 
+import dev.tallymark.node.Build;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -74,7 +75,7 @@ public final class Lookout {
     fleet.shards().forEach(_ -> shards.add(new TreeMap<>()));
     var view =
         new View(
-            fleet, new TreeMap<>(), shards, new HashMap<>(), sites.troubles(), sites.reports());
+            fleet, new TreeMap<>(), new TreeMap<>(), shards, new HashMap<>(), sites.troubles(), sites.reports());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
   }
@@ -122,7 +123,7 @@ public final class Lookout {
     switch (Kind.values()[below(Kind.values().length, in)]) {
       case ASK_NODE -> {
         String trouble = here.health() instanceof Health.NotServing(var reason) ? reason : "";
-        send(from, message(name, Kind.NODE).text(trouble));
+        send(from, message(name, Kind.NODE).text(trouble).text(Build.NAME));
       }
       case ASK_TWIN -> {
         int shard = below(catalog.current().shards().size(), in);
@@ -137,7 +138,10 @@ public final class Lookout {
       case NODE -> {
         String trouble = in.text();
         Health health = trouble.isEmpty() ? new Health.Serving() : new Health.NotServing(trouble);
-        note(name, view -> view.nodes().put(from, health));
+        note(name, view -> {
+view.builds().put(from, in.text());
+view.nodes().put(from, health);
+});
       }
       case MISSED -> here.missedBy(from, below(catalog.current().shards().size(), in));
       case TWIN -> {

@@ -13,7 +13,6 @@ import java.util.OptionalLong;
  * @param allowanceMillis empty unless it closes by the clock
  * @param clockGapMillis how far the owner's clock is ahead of the replica's
  * @param wantsTime whether the tally node is to reply with its own time of day
- * @param takesFacts false while its replica does not reply, since nothing can be committed then
  * @param lateness of the facts of the last hour or two
  * @param profile its traffic, for estimates of what a program would cost
  */
@@ -23,13 +22,14 @@ public record SiteReport(
     OptionalLong allowanceMillis,
     long clockGapMillis,
     boolean wantsTime,
-    boolean takesFacts,
+    SiteHealth health,
     Lateness lateness,
     DepotProfile profile) {
   public byte[] encode() {
     Out out = new Out().text(depot).signed(wallMillis).flag(allowanceMillis.isPresent());
     allowanceMillis.ifPresent(out::natural);
-    lateness.write(out.signed(clockGapMillis).flag(wantsTime).flag(takesFacts));
+    health.write(out.signed(clockGapMillis).flag(wantsTime));
+lateness.write(out);
     profile.write(out);
     return out.toBytes();
   }
@@ -42,8 +42,7 @@ public record SiteReport(
         in.flag() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
         in.signed(),
         in.flag(),
-        in.flag(),
-        Lateness.read(in),
+        SiteHealth.read(in), Lateness.read(in),
         DepotProfile.read(in));
   }
 

@@ -57,7 +57,7 @@ public final class ConfigureCommand extends FleetCommand {
       throw new BadConfig(dir.root() + " already holds a fleet. Use a new --dir.");
     }
     Blueprint blueprint =
-        options.blueprint(false, hosts, Objects.requireNonNullElse(tallyHosts, hosts));
+        options.blueprint(false, 1, hosts, Objects.requireNonNullElse(tallyHosts, hosts));
     checkSites(blueprint);
     check(
         "--tally-hosts",
@@ -76,12 +76,13 @@ public final class ConfigureCommand extends FleetCommand {
   private static void checkSites(Blueprint blueprint) {
     List<String> all = blueprint.hosts();
     int size = 2 + blueprint.spares();
-    check("--hosts", all.stream().distinct().toList(), size, "a depot's nodes");
+String hint = blueprint.spares() == 0 ? "" : " (" + size + " with spares, or 2 with --spares=0)";
+    check("--hosts", all.stream().distinct().toList(), size, "a depot's nodes" + hint);
     for (int depot = 0; depot < blueprint.depots(); depot++) {
       IntStream places = IntStream.range(depot * size, (depot + 1) * size);
       if (places.mapToObj(place -> all.get(place % all.size())).distinct().count() < size) {
         throw new BadConfig(
-            "--hosts puts two nodes of " + Blueprint.depotName(depot) + " on one host.");
+            "--hosts puts two nodes of " + Blueprint.depotName(depot) + " on one host. A depot has " + size + " nodes; --spares changes that.");
       }
     }
   }

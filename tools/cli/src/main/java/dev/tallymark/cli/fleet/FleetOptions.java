@@ -68,16 +68,15 @@ final class FleetOptions {
       description = "How many shards, each on two tally nodes (default: K / 2, at least 1).")
   private @Nullable Integer shards;
 
-  // A spare takes the place of a dead member, which otherwise stops its depot's acks and closes. It
-  // is one more process at each depot; no other reason for the default of none is recorded. Turn it
-  // on where a depot must go on after a member dies. The gain was not measured. See
-  // journal/a-survivor-must-know-that-it-is-whole.md.
+  // A spare takes the place of a dead member, which otherwise stops every alert. `up` makes none,
+  // since its nodes share one machine and would die together. See
+  // journal/members-are-replaced-on-evidence.md.
   @Option(
       names = "--spares",
       paramLabel = "N",
       arity = "0..1",
       fallbackValue = "1",
-      description = "Warm spares at each depot (default: 0; without N: 1).")
+      description = "Warm spares at each depot (default: 1 for `configure`, 0 for `up`; without N: 1).")
   private @Nullable Integer spares;
 
   @Option(
@@ -125,7 +124,7 @@ final class FleetOptions {
   @Mixin private QuotaOptions quotas = new QuotaOptions();
   @Mixin private OidcOptions oidc = new OidcOptions();
 
-  Blueprint blueprint(boolean proxy, List<String> hosts, List<String> tallyHosts) {
+  Blueprint blueprint(boolean proxy, int usualSpares, List<String> hosts, List<String> tallyHosts) {
     if (depots == null || schema == null) {
       throw new BadConfig("A new fleet needs --schema FILE and --depots N.");
     }
@@ -135,7 +134,7 @@ final class FleetOptions {
     }
     return new Blueprint(
         depots,
-        Objects.requireNonNullElse(spares, 0),
+        Objects.requireNonNullElse(spares, usualSpares),
         tallyCount,
         Objects.requireNonNullElse(shards, Math.max(1, tallyCount / 2)),
         clock == ClockKind.manual ? OptionalLong.empty() : OptionalLong.of(allowanceMillis()),

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.node.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -92,7 +93,8 @@ record Image(Path directory) {
   /** The options that make a JVM run from this image. */
   List<String> options(boolean isTally) throws IOException {
     var options = new ArrayList<>(locations(isTally));
-    options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
+    options.add("-D" + Build.PROPERTY + "=" + buildName());
+options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
     if (Files.exists(directory.resolve(AOT_CACHE))) {
       options.add("-XX:AOTCache=" + directory.resolve(AOT_CACHE));
       // At the address that it was made for, its pages are shared and not patched by each process.
@@ -101,6 +103,17 @@ record Image(Path directory) {
       options.addAll(List.of("-Xlog:aot*=off", "-Xlog:cds*=off"));
     }
     return options;
+  }
+
+  /** The release, if it is one, and a checksum of the product's own jars. */
+  private String buildName() throws IOException {
+    var sum = new CRC32();
+    for (Path jar : Folders.list(directory)) {
+      if (name(jar).startsWith("tallymark")) {
+        sum.update(Files.readAllBytes(jar));
+      }
+    }
+    return System.getProperty("tallymark.version", "source") + "+" + HexFormat.of().toHexDigits((int) sum.getValue());
   }
 
   private List<String> locations(boolean isTally) throws IOException {

@@ -190,7 +190,7 @@ public final class UpCommand extends FleetCommand {
               + ".");
     }
     var here = List.of(Address.LOOPBACK);
-    Blueprint blueprint = options.blueprint(proxy, here, here);
+    Blueprint blueprint = options.blueprint(proxy, 0, here, here);
     Iterator<Integer> ports =
         Ports.ofThisUser().claim(dir.root(), "", blueprint.ports()).iterator();
     options.found(dir, blueprint, _ -> ports.next());

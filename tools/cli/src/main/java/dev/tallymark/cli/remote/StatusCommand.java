@@ -1,5 +1,6 @@
 package dev.tallymark.cli.remote;
 
+import java.util.Map;
 import dev.tallymark.client.Calls;
 import dev.tallymark.client.Patience;
 import dev.tallymark.server.Json;
@@ -74,6 +75,7 @@ public final class StatusCommand extends RemoteCommand {
           depot ->
               excuse(depot).ifPresent(why -> excused.put(depot.path("depot").asString(), why)));
       excused.forEach(summary::row);
+addSites(new SiteSummary(view), nodes, report, summary);
       report.set(
           "lateness",
           tally.get("/v1/fleet/lateness?keep=" + keep.movePointLeft(2).toPlainString()));
@@ -98,7 +100,7 @@ public final class StatusCommand extends RemoteCommand {
     }
     Predicate<JsonNode> fine =
         node -> serves(node) || excused.containsKey(node.path("depot").asString(""));
-    boolean well = suspended.isEmpty() && troubles.isEmpty() && nodes.stream().allMatch(fine);
+    boolean well = suspended.isEmpty() && troubles.isEmpty() && report.path("takes_no_facts").isEmpty() && nodes.stream().allMatch(fine);
     show(
         report.put("healthy", well),
         () -> {
@@ -115,6 +117,31 @@ public final class StatusCommand extends RemoteCommand {
                           + ProgramsCommand.state(program)));
         });
     return tallies.isEmpty() ? Exit.NO_REPLY : well ? Exit.DONE : Exit.NO;
+  }
+
+  private static void addSites(SiteSummary sites, List<ObjectNode> nodes, ObjectNode report, Table summary) {
+    // A site's report may be some seconds old, so what its nodes have just said comes first.
+    List<String> stopped = sites.takingNoFacts().stream().filter(depot -> !allServe(nodes, depot)).toList();
+    stopped.forEach(report.putArray("takes_no_facts")::add);
+    sites.oneFaultAway().forEach(report.putArray("one_fault_away")::add);
+    if (!stopped.isEmpty()) {
+      summary.row("taking no facts", String.join(", ", stopped));
+    }
+    if (!sites.oneFaultAway().isEmpty()) {
+      summary.row("one fault away", String.join(", ", sites.oneFaultAway()) + ": no spare is ready");
+    }
+    Map<String, String> builds = sites.builds();
+    for (ObjectNode node : nodes) {
+      Optional.ofNullable(builds.get(node.path("name").asString())).ifPresent(build -> node.put("build", build));
+    }
+    var counts = new TreeMap<String, Integer>();
+    builds.values().forEach(build -> counts.merge(build, 1, Integer::sum));
+    counts.forEach((build, count) -> summary.row("build", build + " on " + count + (count == 1 ? " node" : " nodes")));
+  }
+
+  private static boolean allServe(List<ObjectNode> nodes, String depot) {
+    List<ObjectNode> site = nodes.stream().filter(node -> node.path("depot").asString("").equals(depot)).toList();
+    return !site.isEmpty() && site.stream().allMatch(StatusCommand::serves);
   }
 
   /** Why no answer waits for the depot, so that its nodes may be off. */
@@ -156,12 +183,12 @@ public final class StatusCommand extends RemoteCommand {
 
   private void printNodes(List<ObjectNode> nodes) {
     if (!nodes.isEmpty()) {
-      var table = new Table("NODE", "URL", "STATE");
+      var table = new Table("NODE", "BUILD", "URL", "STATE");
       nodes.forEach(
           node ->
               table.row(
                   node.get("name").asString(),
-                  node.get("url").asString(),
+                  node.path("build").asString("?"), node.get("url").asString(),
                   node.path("reason").asString("serving")));
       out().println();
       table.print(out());

@@ -174,9 +174,7 @@ class CommandsIT {
             "--schema",
             Cluster.SCHEMA,
             "--depots",
-            2,
-            "--hosts",
-            "a,b,c,c"));
+            2, "--spares=0", "--hosts", "a,b,c,c"));
     succeed(
         tallymark(
             "configure",
@@ -191,8 +189,7 @@ class CommandsIT {
             "--tallies",
             2,
             "--clock",
-            "manual",
-            "--hosts",
+            "manual", "--spares=0", "--hosts",
             String.join(",", hosts)));
     try {
       for (String host : hosts) {
