@@ -24,6 +24,8 @@ WHY_SECONDS = 130
 QUIET_SECONDS = 9
 # How long a reading of pages waits for a node that is neither cut off nor behind.
 CATCH_UP_SECONDS = 10
+# While progress comes on each second, a node that is silent for this long is left.
+OVERDUE_SECONDS = 1.1
 QUESTION_TRIES = 3
 REMEMBERED_ANSWERS = 1_000_000
 
@@ -214,9 +216,12 @@ class Client:
             last = own_cursors.get(url, cursor)
             return {"Last-Event-ID": last} if last else {}
 
+        rhythm = _Rhythm()
         while True:
+            watchful = len(self._urls) > 1 and rhythm.steady
+            timeout = OVERDUE_SECONDS if watchful else SILENCE_SECONDS
             try:
-                with self._open("GET", _program(name) + "/answers", headers=headers) as reply:
+                with self._open("GET", _program(name) + "/answers", headers=headers, first_timeout=timeout) as reply:
                     url, heard = self._urls[0], time.monotonic()
                     for event in _events(reply):
                         if "data" not in event:
@@ -239,6 +244,7 @@ class Client:
                         elif kind == "progress" and data["through"] > progress:
                             progress = data["through"]
                             own_cursors.clear()
+                            rhythm.progressed()
                             if data.get("written_off") != written_off:
                                 written_off = data.get("written_off")
                                 _warn_of_write_off(written_off)
@@ -247,9 +253,13 @@ class Client:
                         if "id" in event:
                             cursor = own_cursors[url] = event["id"]
                         heard = time.monotonic()
+                        if len(self._urls) > 1 and rhythm.steady and not watchful:
+                            # Only a new connection can be given the shorter timeout.
+                            break
             except (OSError, http.client.HTTPException):
-                pass
-            self._urls.rotate(-1)
+                rhythm = _Rhythm()
+            if watchful or not rhythm.steady:
+                self._urls.rotate(-1)
 
     def _call(self, method, path, query=None, body=None, timeout=SILENCE_SECONDS):
         def read(reply):
@@ -270,7 +280,7 @@ class Client:
         return {"If-Match": tag} if tag else {}
 
     def _open(self, method, path, query=None, body=None, headers=lambda url: {},
-              timeout=SILENCE_SECONDS, then=lambda reply: reply):
+              timeout=SILENCE_SECONDS, then=lambda reply: reply, first_timeout=None):
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = path + ("?" + urllib.parse.urlencode(given, doseq=True) if given else "")
         deadline = time.monotonic() + self._patience
@@ -282,7 +292,7 @@ class Client:
                 headers={"Authorization": "Bearer " + self._token, **headers(self._urls[0])},
                 method=method)
             try:
-                return then(urllib.request.urlopen(request, timeout=timeout, context=self._tls))
+                return then(urllib.request.urlopen(request, timeout=first_timeout or timeout, context=self._tls))
             except urllib.error.HTTPError as error:
                 last = error.read().decode(errors="replace")
                 if error.code == 412 and in_doubt:
@@ -294,8 +304,27 @@ class Client:
             in_doubt |= not isinstance(getattr(last, "reason", None), ConnectionRefusedError)
             if time.monotonic() > deadline:
                 raise Unavailable(f"no tally node gave a reply. The last said: {last}")
+            first_timeout = None
             self._urls.rotate(-1)
             time.sleep(0.2)
+
+
+class _Rhythm:
+    """Notices that progress comes on each second, as it does while the depots close by the clock."""
+
+    def __init__(self) -> None:
+        self._last_at = -float("inf")
+        self._regular_gaps = 0
+
+    @property
+    def steady(self) -> bool:
+        return self._regular_gaps >= 2
+
+    def progressed(self) -> None:
+        gap = time.monotonic() - self._last_at
+        if gap >= 0.5:
+            self._regular_gaps = self._regular_gaps + 1 if gap < 1.5 else 0
+            self._last_at = time.monotonic()
 
 
 class _Pages:

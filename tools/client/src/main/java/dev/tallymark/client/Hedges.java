@@ -37,9 +37,14 @@ final class Hedges {
   }
 
   Retries.Hedge forBody(long chars) {
+    return chars > SMALL_BODY_CHARS ? onceTheNodeHangs() : _ -> Thread.sleep(DELAY);
+  }
+
+  /** For a call that may rightly take long. */
+  Retries.Hedge onceTheNodeHangs() {
     return node -> {
       Thread.sleep(DELAY);
-      while (chars > SMALL_BODY_CHARS && !isWorseOffThanAnother(node)) {
+      while (!isWorseOffThanAnother(node)) {
         Thread.sleep(BETWEEN_PROBES);
       }
     };

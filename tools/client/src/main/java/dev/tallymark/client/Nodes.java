@@ -82,7 +82,7 @@ final class Nodes {
     Optional<Retries.Hedge> hedge =
         HEDGED.matcher(method + " " + path).matches()
             ? Optional.of(hedges.forBody(body.length()))
-            : Optional.empty();
+            : Optional.of(hedges.onceTheNodeHangs()).filter(_ -> method.equals("GET"));
     var change = new ConditionalChange();
     try {
       return retries.insist(node -> once(node, method, path, body, change), hedge, onFailure);

@@ -23,7 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
  * time, and a slow one slows the nodes' sending. No two attachments share a node.
  *
  * <p>A node that is cut off still sends keep-alives. So while no attachment brings news, a scout
- * visits the other nodes in turn, and stays at one that has some.
+ * visits the other nodes in turn, and stays at one that has some. It sets out as soon as a progress
+ * is overdue, so a paused node costs little.
  *
  * <p>To know repeats it keeps a 128-bit digest of each answer, so its memory grows with them, up to
  * {@link Options#remembered}.
@@ -54,6 +55,7 @@ public final class Subscription implements AutoCloseable {
   /** The positions of the nodes that the attachments are at. It is its own lock. */
   private final Set<Integer> occupied = new HashSet<>();
 
+  private final Rhythm rhythm = new Rhythm();
   private long origin = Long.MIN_VALUE;
   private long resumeProgress = Long.MIN_VALUE;
 
@@ -182,12 +184,15 @@ public final class Subscription implements AutoCloseable {
 
   private void scout() throws Refused, InterruptedException {
     long quietNanos = nodes.patience().attempt().toNanos();
+    long overdueNanos = Rhythm.OVERDUE.toNanos();
     // A node goes on from its own cursor at no cost, and from another's only by reading its log.
     var places = new HashMap<Integer, Place>();
     for (int index = 0, failures = 0; ; ) {
       long heard = newsAt;
-      TimeUnit.NANOSECONDS.sleep(heard + quietNanos - System.nanoTime());
-      if (newsAt != heard) {
+      long patience = rhythm.isSteady() ? Math.min(quietNanos, overdueNanos) : quietNanos;
+      long left = heard + patience - System.nanoTime();
+      if (left > 0) {
+        TimeUnit.NANOSECONDS.sleep(Math.min(left, overdueNanos));
         continue;
       }
       index = nextFree(index);
@@ -302,6 +307,7 @@ public final class Subscription implements AutoCloseable {
           listener.accept(event);
           through = time;
           news = true;
+          rhythm.progressed();
           notifyAll();
         }
       }

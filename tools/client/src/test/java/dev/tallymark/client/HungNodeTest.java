@@ -42,6 +42,40 @@ class HungNodeTest {
   }
 
   @Test
+  void aReadGetsPastAHungTallyNode() throws Exception {
+    List<URI> tallies = List.of(hung(), nodes.start(_ -> Reply.ok("{'now': 7}")));
+    var commands = new Calls(tallies, "token", ENDLESS, Trust.SYSTEM, (_, _) -> {});
+
+    assertThat(commands.get("/v1/fleet").has("now")).isTrue();
+  }
+
+  @Test
+  void aSubscriberLooksElsewhereOnceAProgressIsOverdue() throws Exception {
+    var seconds = new AtomicInteger();
+    URI stops =
+        nodes.start(
+            _ -> {
+              Thread.sleep(700);
+              return seconds.incrementAndGet() > 5 ? never() : Reply.ok(progress(seconds.get()));
+            });
+    URI goesOn = nodes.start(_ -> seconds.get() > 5 ? Reply.stream(progress(9)) : Reply.ok(""));
+    var client =
+        new TallyClient(
+            List.of(stops, goesOn),
+            "token",
+            new Patience(Duration.ofSeconds(30), DAY, DAY),
+            Trust.SYSTEM);
+
+    try (Subscription answers = client.subscribe("p", 1, _ -> {})) {
+      assertThat(answers.await(9, Duration.ofSeconds(25))).isTrue();
+    }
+  }
+
+  private static String progress(int through) {
+    return FakeNodes.event("progress", "c" + through, "{'through': " + through + "}");
+  }
+
+  @Test
   void theOtherNodeIsAskedAgainUntilItHasTakenOver() throws Exception {
     var calls = new AtomicInteger();
     URI heir = nodes.start(_ -> new Reply(calls.incrementAndGet() < 3 ? 503 : 200, "{}"));
