@@ -394,7 +394,15 @@ public final class DepotNode implements Depot {
           lead == null
               ? null
               : new Owner(
-                  host, genesis, catalog, listed(), log, lead, member::siteHealth, feeds::readers, committed::changed);
+                  host,
+                  genesis,
+                  catalog,
+                  listed(),
+                  log,
+                  lead,
+                  member::siteHealth,
+                  feeds::readers,
+                  committed::changed);
       if (owner != null) {
         owner.start(listed().joinedAt().orElse(Time.NEVER));
       }

@@ -1,7 +1,5 @@
 package dev.tallymark.depot;
 
-import java.util.function.Supplier;
-import dev.tallymark.node.link.SiteHealth;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.Log;
@@ -15,6 +13,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the depot's calls, for as long as one session leads. */
@@ -69,7 +69,9 @@ final class Owner {
       Catalog catalog,
       Site site,
       Log log,
-      Lead lead, Supplier<SiteHealth> health, Function<Lane, Readers> readers,
+      Lead lead,
+      Supplier<SiteHealth> health,
+      Function<Lane, Readers> readers,
       Runnable releaseFeeds) {
     this.host = host;
     this.genesis = genesis;
@@ -85,7 +87,9 @@ final class Owner {
             catalog,
             site.depot(),
             lead,
-            () -> clockSetting(log, genesis).allowanceMillis(), health, lateness,
+            () -> clockSetting(log, genesis).allowanceMillis(),
+            health,
+            lateness,
             new TrafficSampler(genesis, log, streams));
     pause =
         new PausePromise(

@@ -1,11 +1,11 @@
 package dev.tallymark.depot;
 
-import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.SiteClock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.node.link.SiteReport;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,7 +28,7 @@ final class SiteReporter {
   private final Lead lead;
   private final Supplier<OptionalLong> allowance;
   private final Supplier<SiteHealth> health;
-private final LatenessMeter lateness;
+  private final LatenessMeter lateness;
   private final TrafficSampler traffic;
   private boolean warned;
   private boolean hasReported;
@@ -38,14 +38,16 @@ private final LatenessMeter lateness;
       Catalog catalog,
       String depot,
       Lead lead,
-      Supplier<OptionalLong> allowance, Supplier<SiteHealth> health, LatenessMeter lateness,
+      Supplier<OptionalLong> allowance,
+      Supplier<SiteHealth> health,
+      LatenessMeter lateness,
       TrafficSampler traffic) {
     this.traffic = traffic;
     this.host = host;
     this.catalog = catalog;
     this.depot = depot;
     this.lead = lead;
-this.health = health;
+    this.health = health;
     this.allowance = allowance;
     this.lateness = lateness;
   }

@@ -22,7 +22,8 @@ final class Help {
           List.of(
               "up",
               "down",
-              "status", "waves",
+              "status",
+              "waves",
               "ingest",
               "schema",
               "static",

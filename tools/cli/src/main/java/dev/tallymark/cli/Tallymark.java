@@ -1,6 +1,5 @@
 package dev.tallymark.cli;
 
-import dev.tallymark.cli.remote.WavesCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AcceptLossCommand;
@@ -40,6 +39,7 @@ import dev.tallymark.cli.remote.TailCommand;
 import dev.tallymark.cli.remote.TokenCommand;
 import dev.tallymark.cli.remote.VerifyCommand;
 import dev.tallymark.cli.remote.WaitingCommand;
+import dev.tallymark.cli.remote.WavesCommand;
 import dev.tallymark.cli.remote.WhyCommand;
 import dev.tallymark.cli.trial.TestCommand;
 import java.io.BufferedOutputStream;
@@ -76,7 +76,8 @@ import picocli.CommandLine.Model.CommandSpec;
       HeldCommand.class,
       SealCommand.class,
       VerifyCommand.class,
-      StatusCommand.class, WavesCommand.class,
+      StatusCommand.class,
+      WavesCommand.class,
       IngestCommand.class,
       SchemaCommand.class,
       StaticCommand.class,

@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * What {@code PUT /faults} asks for. The shares are chances, for each message.
  *
+ * @param lines if there are any, only what crosses the edge of these is delayed or damaged
  * @param cut nodes, and depots whose whole site is cut off
  */
 record Faults(
@@ -24,6 +25,7 @@ record Faults(
     double duplicate,
     double drop,
     double corrupt,
+    Set<String> lines,
     Set<String> cut,
     Optional<Path> tap) {
   static final Faults NONE = parse(Json.object(), _ -> false);
@@ -33,7 +35,8 @@ record Faults(
   /** A mistake is refused, since a fault that silently fails to happen makes a test pass. */
   static Faults parse(JsonNode json, Predicate<String> isNodeOrDepot) {
     var known =
-        List.of("seed", "delay_ms", "reorder", "duplicate", "drop", "corrupt", "cut", "tap");
+        List.of(
+            "seed", "delay_ms", "reorder", "duplicate", "drop", "corrupt", "lines", "cut", "tap");
     require(known.containsAll(json.propertyNames()), "The faults are " + String.join(", ", known));
     require(
         !json.hasNonNull("seed") || json.get("seed").isIntegralNumber(), "`seed` is an integer");
@@ -47,7 +50,8 @@ record Faults(
         share(json, "duplicate"),
         share(json, "drop"),
         share(json, "corrupt"),
-        json.hasNonNull("cut") ? cut(json.get("cut"), isNodeOrDepot) : Set.of(),
+        names(json, "lines", isNodeOrDepot),
+        names(json, "cut", isNodeOrDepot),
         json.hasNonNull("tap")
             ? Optional.of(Path.of(json.get("tap").stringValue()))
             : Optional.empty());
@@ -75,16 +79,19 @@ record Faults(
     return share.doubleValue();
   }
 
-  private static Set<String> cut(JsonNode json, Predicate<String> isNodeOrDepot) {
-    require(json.isArray(), "`cut` lists nodes and depots");
-    var cut = new HashSet<String>();
-    for (JsonNode name : json) {
+  private static Set<String> names(
+      JsonNode faults, String member, Predicate<String> isNodeOrDepot) {
+    require(
+        !faults.hasNonNull(member) || faults.get(member).isArray(),
+        "`" + member + "` lists nodes and depots");
+    var names = new HashSet<String>();
+    for (JsonNode name : faults.path(member)) {
       require(
           name.isString() && isNodeOrDepot.test(name.stringValue()),
-          "There is no node or depot " + name + " to cut");
-      cut.add(name.stringValue());
+          "There is no node or depot " + name + " for `" + member + "`");
+      names.add(name.stringValue());
     }
-    return cut;
+    return names;
   }
 
   private static void require(boolean holds, String otherwise) {
@@ -95,13 +102,22 @@ record Faults(
 
   /** {@code siteOf} gives a depot node's depot, and any other node itself. */
   boolean separates(String from, String to, UnaryOperator<String> siteOf) {
-    if (cut.isEmpty()) {
+    return crosses(cut, from, to, siteOf);
+  }
+
+  boolean spares(String from, String to, UnaryOperator<String> siteOf) {
+    return !lines.isEmpty() && !crosses(lines, from, to, siteOf);
+  }
+
+  private static boolean crosses(
+      Set<String> edges, String from, String to, UnaryOperator<String> siteOf) {
+    if (edges.isEmpty()) {
       return false;
     }
     String here = siteOf.apply(from);
     String there = siteOf.apply(to);
-    return cut.contains(from)
-        || cut.contains(to)
-        || (!here.equals(there) && (cut.contains(here) || cut.contains(there)));
+    return edges.contains(from)
+        || edges.contains(to)
+        || (!here.equals(there) && (edges.contains(here) || edges.contains(there)));
   }
 }

@@ -7,6 +7,7 @@ import dev.tallymark.server.Budget;
 import dev.tallymark.server.wire.Connection;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,7 +100,11 @@ final class Relay {
     if (isCut(from, to)) {
       return;
     }
-    for (Mischief.Delivery delivery : mischief.deliveries(frame)) {
+    List<Mischief.Delivery> deliveries =
+        faults.spares(from, to, sites::of)
+            ? List.of(new Mischief.Delivery(frame, 0))
+            : mischief.deliveries(frame);
+    for (Mischief.Delivery delivery : deliveries) {
       Connection receiver = nodes.get(to);
       int cost = frame.length + TIMER_BYTES;
       if (receiver == null || !held.hasRoomFor(cost)) {

@@ -189,6 +189,18 @@ class ProxyServerTest {
   }
 
   @Test
+  void onlyWhatCrossesTheNamedLinesIsTouched() throws Exception {
+    faults("{\"delay_ms\": [3600000, 3600000], \"lines\": [\"d000\"]}");
+    send("d000-a", "t0", "out");
+    send("t0", "d000-b", "in");
+    send("d000-a", "d000-b", "within");
+    send("d001-a", "t0", "elsewhere");
+
+    until(() -> stat("delayed") >= 2 && texts().size() == 2);
+    assertThat(texts()).containsExactlyInAnyOrder("within", "elsewhere");
+  }
+
+  @Test
   void aCutSiteKeepsItsOwnLinkAndACutNodeHasNone() throws Exception {
     faults("{\"cut\": [\"d000\", \"d001-b\"]}");
     send("d000-a", "t0", "out");

@@ -1,19 +1,19 @@
 package dev.tallymark.depot.pair;
 
-import java.util.ArrayList;
-import dev.tallymark.node.link.SiteHealth;
-import dev.tallymark.node.Build;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Build;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.SiteHealth;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +148,8 @@ public final class Member {
     peers.all().stream()
         .filter(peer -> !peer.build.isEmpty())
         .forEach(peer -> nodes.add(new SiteHealth.Node(peer.name, peer.build)));
-    return new SiteHealth(lead().filter(Lead::canCommit).isPresent(), failover.hasWarmSpare(), nodes);
+    return new SiteHealth(
+        lead().filter(Lead::canCommit).isPresent(), failover.hasWarmSpare(), nodes);
   }
 
   public boolean isSpare() {
@@ -566,7 +567,8 @@ public final class Member {
               committed,
               self.standing().ancestry().lastTermId(),
               hasNoEntries(to) && self.hasHadALog(),
-              newLog.ownPermit(), Build.NAME));
+              newLog.ownPermit(),
+              Build.NAME));
     }
   }
 

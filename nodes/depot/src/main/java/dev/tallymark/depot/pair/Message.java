@@ -35,7 +35,8 @@ sealed interface Message {
       Point committed,
       long termId,
       boolean hadLog,
-      Permit permit, String build)
+      Permit permit,
+      String build)
       implements Message {}
 
   /**

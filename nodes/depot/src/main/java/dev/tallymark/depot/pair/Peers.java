@@ -49,8 +49,8 @@ final class Peers {
 
     Permit permit = Permit.NONE;
 
-/** Empty until it has been heard. */
-String build = "";
+    /** Empty until it has been heard. */
+    String build = "";
 
     /** It has been a node of the site since this epoch at the latest. */
     final long since;
@@ -138,7 +138,7 @@ String build = "";
     peer.length = beat.length();
     peer.hadLog = beat.hadLog();
     peer.permit = beat.permit();
-peer.build = beat.build();
+    peer.build = beat.build();
     if (!abandonedTerms.contains(beat.termId())) {
       commits.merge(beat.termId(), beat.committed().position(), Math::max);
     }

@@ -24,7 +24,7 @@ final class Wire {
         m.committed().write(out.fixed(m.log()).natural(m.length()));
         out.fixed(m.termId()).flag(m.hadLog());
         m.permit().write(out);
-out.text(m.build());
+        out.text(m.build());
       }
       case Message.Hello m -> {
         m.pair().write(invitation(m.invitation(), out.octet(1)));
@@ -97,7 +97,8 @@ out.text(m.build());
               Point.read(in),
               in.fixed(),
               in.flag(),
-              Permit.read(in), in.text());
+              Permit.read(in),
+              in.text());
       case 1 ->
           new Message.Hello(
               invitation(in), Pair.read(in), point(in), Point.read(in), pointIfAny(in));

@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -19,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -26,9 +26,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** A {@link View} of the depots, the tally nodes and the twins. */
 final class FleetJson {
   /** An owner greets each twin every two seconds at least. */
-private static final long SILENT_MILLIS = 5_000;
+  private static final long SILENT_MILLIS = 5_000;
 
-private final View view;
+  private final View view;
   private final List<Relation> streams;
   private final long now;
 
@@ -116,8 +116,8 @@ private final View view;
           .allowanceToKeep(LatenessJson.USUAL_SHARE)
           .ifPresent(millis -> json.put("allowance_needed_ms", millis));
     } else if (isSilent(site)) {
-json.put("takes_facts", false);
-}
+      json.put("takes_facts", false);
+    }
     List<TwinView.Depot> all = heard.get(site.depot());
     if (all == null || site.isWrittenOff()) {
       return json;
@@ -159,8 +159,8 @@ json.put("takes_facts", false);
 
   private void tally(ObjectNode json, String node) {
     json.put("node", node);
-Optional.ofNullable(view.builds().get(node)).ifPresent(build -> json.put("build", build));
-switch (view.nodes().get(node)) {
+    Optional.ofNullable(view.builds().get(node)).ifPresent(build -> json.put("build", build));
+    switch (view.nodes().get(node)) {
       case null -> json.put("state", "unreachable");
       case Health.Serving _ -> json.put("state", "serving");
       case Health.NotServing(var reason) -> json.put("state", "catching up").put("reason", reason);

@@ -89,7 +89,8 @@ class FleetJsonTest {
             depot("slow", 500));
     return new View(
         fleet,
-        new TreeMap<>(Map.of("t0", new Health.Serving(), "t1", new Health.NotServing("behind"))), new TreeMap<>(),
+        new TreeMap<>(Map.of("t0", new Health.Serving(), "t1", new Health.NotServing("behind"))),
+        new TreeMap<>(),
         List.of(
             new TreeMap<>(
                 Map.of(

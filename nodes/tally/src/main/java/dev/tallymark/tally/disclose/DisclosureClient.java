@@ -150,6 +150,9 @@ final class DisclosureClient {
 
   void receive(String from, DisclosureReplies message) {
     ring.heard(from);
+    if (message.replies().isEmpty()) {
+      ring.answeredProbe(from);
+    }
     for (DisclosureReplies.Reply reply : message.replies()) {
       if (open.get(reply.request()) instanceof Open one && one.everAsked.contains(from)) {
         switch (reply) {
@@ -180,6 +183,8 @@ final class DisclosureClient {
     if (one.deferred.isEmpty()) {
       // After a retry this is a lower bound, which is still news if the link has become slow.
       roundTripMillis = (3 * roundTripMillis + host.clock().steadyMillis() - one.askedAt) / 4;
+      ring.served(host.clock().steadyMillis() - one.askedAt);
+      flush();
     }
     Job job = one.job;
     for (int i = 0; i < tokens.size(); i++) {

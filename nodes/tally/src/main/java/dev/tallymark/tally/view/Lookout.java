@@ -75,7 +75,13 @@ public final class Lookout {
     fleet.shards().forEach(_ -> shards.add(new TreeMap<>()));
     var view =
         new View(
-            fleet, new TreeMap<>(), new TreeMap<>(), shards, new HashMap<>(), sites.troubles(), sites.reports());
+            fleet,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            shards,
+            new HashMap<>(),
+            sites.troubles(),
+            sites.reports());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
   }
@@ -138,10 +144,12 @@ public final class Lookout {
       case NODE -> {
         String trouble = in.text();
         Health health = trouble.isEmpty() ? new Health.Serving() : new Health.NotServing(trouble);
-        note(name, view -> {
-view.builds().put(from, in.text());
-view.nodes().put(from, health);
-});
+        note(
+            name,
+            view -> {
+              view.builds().put(from, in.text());
+              view.nodes().put(from, health);
+            });
       }
       case MISSED -> here.missedBy(from, below(catalog.current().shards().size(), in));
       case TWIN -> {

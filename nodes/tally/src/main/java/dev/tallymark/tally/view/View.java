@@ -17,7 +17,8 @@ import java.util.SortedMap;
  */
 public record View(
     Fleet fleet,
-    SortedMap<String, Health> nodes, SortedMap<String, String> builds,
+    SortedMap<String, Health> nodes,
+    SortedMap<String, String> builds,
     List<SortedMap<String, TwinView>> shards,
     Map<Long, Output> outputs,
     List<SiteTrouble> troubles,

@@ -29,7 +29,7 @@ public record SiteReport(
     Out out = new Out().text(depot).signed(wallMillis).flag(allowanceMillis.isPresent());
     allowanceMillis.ifPresent(out::natural);
     health.write(out.signed(clockGapMillis).flag(wantsTime));
-lateness.write(out);
+    lateness.write(out);
     profile.write(out);
     return out.toBytes();
   }
@@ -42,7 +42,8 @@ lateness.write(out);
         in.flag() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
         in.signed(),
         in.flag(),
-        SiteHealth.read(in), Lateness.read(in),
+        SiteHealth.read(in),
+        Lateness.read(in),
         DepotProfile.read(in));
   }
 

@@ -76,13 +76,18 @@ public final class ConfigureCommand extends FleetCommand {
   private static void checkSites(Blueprint blueprint) {
     List<String> all = blueprint.hosts();
     int size = 2 + blueprint.spares();
-String hint = blueprint.spares() == 0 ? "" : " (" + size + " with spares, or 2 with --spares=0)";
+    String hint =
+        blueprint.spares() == 0 ? "" : " (" + size + " with spares, or 2 with --spares=0)";
     check("--hosts", all.stream().distinct().toList(), size, "a depot's nodes" + hint);
     for (int depot = 0; depot < blueprint.depots(); depot++) {
       IntStream places = IntStream.range(depot * size, (depot + 1) * size);
       if (places.mapToObj(place -> all.get(place % all.size())).distinct().count() < size) {
         throw new BadConfig(
-            "--hosts puts two nodes of " + Blueprint.depotName(depot) + " on one host. A depot has " + size + " nodes; --spares changes that.");
+            "--hosts puts two nodes of "
+                + Blueprint.depotName(depot)
+                + " on one host. A depot has "
+                + size
+                + " nodes; --spares changes that.");
       }
     }
   }

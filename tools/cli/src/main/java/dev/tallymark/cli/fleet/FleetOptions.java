@@ -76,7 +76,8 @@ final class FleetOptions {
       paramLabel = "N",
       arity = "0..1",
       fallbackValue = "1",
-      description = "Warm spares at each depot (default: 1 for `configure`, 0 for `up`; without N: 1).")
+      description =
+          "Warm spares at each depot (default: 1 for `configure`, 0 for `up`; without N: 1).")
   private @Nullable Integer spares;
 
   @Option(

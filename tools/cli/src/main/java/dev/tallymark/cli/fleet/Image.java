@@ -1,9 +1,9 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.node.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.Build;
 import dev.tallymark.server.Rehearsal;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
@@ -94,7 +94,7 @@ record Image(Path directory) {
   List<String> options(boolean isTally) throws IOException {
     var options = new ArrayList<>(locations(isTally));
     options.add("-D" + Build.PROPERTY + "=" + buildName());
-options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
+    options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
     if (Files.exists(directory.resolve(AOT_CACHE))) {
       options.add("-XX:AOTCache=" + directory.resolve(AOT_CACHE));
       // At the address that it was made for, its pages are shared and not patched by each process.
@@ -113,7 +113,9 @@ options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
         sum.update(Files.readAllBytes(jar));
       }
     }
-    return System.getProperty("tallymark.version", "source") + "+" + HexFormat.of().toHexDigits((int) sum.getValue());
+    return System.getProperty("tallymark.version", "source")
+        + "+"
+        + HexFormat.of().toHexDigits((int) sum.getValue());
   }
 
   private List<String> locations(boolean isTally) throws IOException {

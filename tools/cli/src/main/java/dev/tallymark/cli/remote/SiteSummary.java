@@ -23,7 +23,10 @@ record SiteSummary(JsonNode view) {
       depot.path("builds").forEachEntry((node, build) -> builds.put(node, build.asString()));
     }
     for (JsonNode tally : view.path("tallies")) {
-      tally.path("build").stringValueOpt().ifPresent(build -> builds.put(tally.path("node").asString(), build));
+      tally
+          .path("build")
+          .stringValueOpt()
+          .ifPresent(build -> builds.put(tally.path("node").asString(), build));
     }
     return builds;
   }

@@ -1,6 +1,5 @@
 package dev.tallymark.cli.remote;
 
-import java.util.Map;
 import dev.tallymark.client.Calls;
 import dev.tallymark.client.Patience;
 import dev.tallymark.server.Json;
@@ -11,6 +10,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -75,7 +75,7 @@ public final class StatusCommand extends RemoteCommand {
           depot ->
               excuse(depot).ifPresent(why -> excused.put(depot.path("depot").asString(), why)));
       excused.forEach(summary::row);
-addSites(new SiteSummary(view), nodes, report, summary);
+      addSites(new SiteSummary(view), nodes, report, summary);
       report.set(
           "lateness",
           tally.get("/v1/fleet/lateness?keep=" + keep.movePointLeft(2).toPlainString()));
@@ -100,7 +100,11 @@ addSites(new SiteSummary(view), nodes, report, summary);
     }
     Predicate<JsonNode> fine =
         node -> serves(node) || excused.containsKey(node.path("depot").asString(""));
-    boolean well = suspended.isEmpty() && troubles.isEmpty() && report.path("takes_no_facts").isEmpty() && nodes.stream().allMatch(fine);
+    boolean well =
+        suspended.isEmpty()
+            && troubles.isEmpty()
+            && report.path("takes_no_facts").isEmpty()
+            && nodes.stream().allMatch(fine);
     show(
         report.put("healthy", well),
         () -> {
@@ -119,28 +123,35 @@ addSites(new SiteSummary(view), nodes, report, summary);
     return tallies.isEmpty() ? Exit.NO_REPLY : well ? Exit.DONE : Exit.NO;
   }
 
-  private static void addSites(SiteSummary sites, List<ObjectNode> nodes, ObjectNode report, Table summary) {
+  private static void addSites(
+      SiteSummary sites, List<ObjectNode> nodes, ObjectNode report, Table summary) {
     // A site's report may be some seconds old, so what its nodes have just said comes first.
-    List<String> stopped = sites.takingNoFacts().stream().filter(depot -> !allServe(nodes, depot)).toList();
+    List<String> stopped =
+        sites.takingNoFacts().stream().filter(depot -> !allServe(nodes, depot)).toList();
     stopped.forEach(report.putArray("takes_no_facts")::add);
     sites.oneFaultAway().forEach(report.putArray("one_fault_away")::add);
     if (!stopped.isEmpty()) {
       summary.row("taking no facts", String.join(", ", stopped));
     }
     if (!sites.oneFaultAway().isEmpty()) {
-      summary.row("one fault away", String.join(", ", sites.oneFaultAway()) + ": no spare is ready");
+      summary.row(
+          "one fault away", String.join(", ", sites.oneFaultAway()) + ": no spare is ready");
     }
     Map<String, String> builds = sites.builds();
     for (ObjectNode node : nodes) {
-      Optional.ofNullable(builds.get(node.path("name").asString())).ifPresent(build -> node.put("build", build));
+      Optional.ofNullable(builds.get(node.path("name").asString()))
+          .ifPresent(build -> node.put("build", build));
     }
     var counts = new TreeMap<String, Integer>();
     builds.values().forEach(build -> counts.merge(build, 1, Integer::sum));
-    counts.forEach((build, count) -> summary.row("build", build + " on " + count + (count == 1 ? " node" : " nodes")));
+    counts.forEach(
+        (build, count) ->
+            summary.row("build", build + " on " + count + (count == 1 ? " node" : " nodes")));
   }
 
   private static boolean allServe(List<ObjectNode> nodes, String depot) {
-    List<ObjectNode> site = nodes.stream().filter(node -> node.path("depot").asString("").equals(depot)).toList();
+    List<ObjectNode> site =
+        nodes.stream().filter(node -> node.path("depot").asString("").equals(depot)).toList();
     return !site.isEmpty() && site.stream().allMatch(StatusCommand::serves);
   }
 
@@ -188,7 +199,8 @@ addSites(new SiteSummary(view), nodes, report, summary);
           node ->
               table.row(
                   node.get("name").asString(),
-                  node.path("build").asString("?"), node.get("url").asString(),
+                  node.path("build").asString("?"),
+                  node.get("url").asString(),
                   node.path("reason").asString("serving")));
       out().println();
       table.print(out());

@@ -15,7 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "waves",
     description = "Lists the sets of nodes that can be restarted together, one set on each line.",
-    footer = "%nStop a wave with SIGTERM, and start it again. Begin the next once each of its nodes is healthy, checked and whole.")
+    footer =
+        "%nStop a wave with SIGTERM, and start it again. Begin the next once each of its nodes is healthy, checked and whole.")
 public final class WavesCommand extends RemoteCommand {
   /** The first tally nodes vote in the catalog. */
   private static final int VOTERS = 3;
@@ -31,7 +32,9 @@ public final class WavesCommand extends RemoteCommand {
       note("These take no facts, so mend them first: " + String.join(", ", sites.takingNoFacts()));
     }
     if (!sites.oneFaultAway().isEmpty()) {
-      note("These have no spare ready, so alerts wait while a member restarts: " + String.join(", ", sites.oneFaultAway()));
+      note(
+          "These have no spare ready, so alerts wait while a member restarts: "
+              + String.join(", ", sites.oneFaultAway()));
     }
     ObjectNode json = Json.object();
     ArrayNode listed = json.putArray("waves");
@@ -55,13 +58,20 @@ public final class WavesCommand extends RemoteCommand {
   /** No wave has two voters, or two twins of a shard. */
   private static List<List<String>> tallyWaves(JsonNode view) {
     List<String> nodes = view.path("tallies").valueStream().map(WavesCommand::node).toList();
-    var apart = new ArrayList<>(view.path("twins").valueStream()
-        .collect(Collectors.groupingBy(twin -> twin.path("shard").asInt(), Collectors.mapping(WavesCommand::node, Collectors.toList())))
-        .values());
+    var apart =
+        new ArrayList<>(
+            view.path("twins")
+                .valueStream()
+                .collect(
+                    Collectors.groupingBy(
+                        twin -> twin.path("shard").asInt(),
+                        Collectors.mapping(WavesCommand::node, Collectors.toList())))
+                .values());
     apart.add(nodes.stream().limit(VOTERS).toList());
     var waves = new ArrayList<List<String>>();
     for (String node : nodes) {
-      List<String> others = apart.stream().filter(set -> set.contains(node)).flatMap(List::stream).toList();
+      List<String> others =
+          apart.stream().filter(set -> set.contains(node)).flatMap(List::stream).toList();
       int place = 0;
       while (!Collections.disjoint(waveAt(waves, place), others)) {
         place++;

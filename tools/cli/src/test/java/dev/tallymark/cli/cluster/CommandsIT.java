@@ -174,7 +174,10 @@ class CommandsIT {
             "--schema",
             Cluster.SCHEMA,
             "--depots",
-            2, "--spares=0", "--hosts", "a,b,c,c"));
+            2,
+            "--spares=0",
+            "--hosts",
+            "a,b,c,c"));
     succeed(
         tallymark(
             "configure",
@@ -189,7 +192,9 @@ class CommandsIT {
             "--tallies",
             2,
             "--clock",
-            "manual", "--spares=0", "--hosts",
+            "manual",
+            "--spares=0",
+            "--hosts",
             String.join(",", hosts)));
     try {
       for (String host : hosts) {

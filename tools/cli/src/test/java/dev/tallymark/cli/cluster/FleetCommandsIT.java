@@ -90,7 +90,8 @@ class FleetCommandsIT {
             "--shards",
             1,
             "--no-tls",
-            "--spares=0", "--hosts",
+            "--spares=0",
+            "--hosts",
             "127.9.0.1,127.9.0.2",
             "--tally-hosts",
             "127.9.0.3,127.9.0.4"));

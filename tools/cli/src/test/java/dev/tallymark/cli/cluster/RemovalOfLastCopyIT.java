@@ -92,7 +92,8 @@ class RemovalOfLastCopyIT {
             "--no-tls",
             "--first-port",
             TestPorts.claim(),
-            "--spares=0", "--hosts",
+            "--spares=0",
+            "--hosts",
             "127.9.1.1,127.9.1.2",
             "--tally-hosts",
             "127.9.1.3,127.9.1.4"));

@@ -23,7 +23,9 @@ class StatusTest {
   @Test
   void namesBuildsAndTheSitesThatHaveStoppedOrAreOneFaultAway() throws IOException {
     try (var nodes = new FakeNodes()) {
-      assertThat(InProcess.run("status", "--url", nodes.start(StatusTest::mixed), "--token", "t").exits(1))
+      assertThat(
+              InProcess.run("status", "--url", nodes.start(StatusTest::mixed), "--token", "t")
+                  .exits(1))
           .containsPattern("taking no facts +d2\n")
           .containsPattern("one fault away +d1:")
           .contains("new on 3 nodes", "old on 1 node");
@@ -33,13 +35,18 @@ class StatusTest {
   @Test
   void noWaveHasTwoNodesOfASiteTwoVotersOrTwoTwins() throws IOException {
     try (var nodes = new FakeNodes()) {
-      assertThat(InProcess.run("waves", "--url", nodes.start(StatusTest::mixed), "--token", "t").exits(0))
+      assertThat(
+              InProcess.run("waves", "--url", nodes.start(StatusTest::mixed), "--token", "t")
+                  .exits(0))
           .contains("c0\nb0 b1 b2\na0 a1 a2\nt0 t4\nt1 t3\nt2\n");
     }
   }
 
   private static Reply mixed(Request request) {
-    return Reply.ok(!request.target().equals("/v1/fleet") ? "{}" : """
+    return Reply.ok(
+        !request.target().equals("/v1/fleet")
+            ? "{}"
+            : """
         {'depots': [
           {'depot': 'd0', 'owner': 'a0', 'replica': 'b0', 'spares': ['c0'], 'builds': {'a0': 'old', 'b0': 'new', 'c0': 'new'}},
           {'depot': 'd1', 'owner': 'a1', 'replica': 'b1', 'takes_facts': true, 'one_fault_away': true},
