@@ -26,6 +26,11 @@ public record TableLimits(int segmentBits, int hotKeyRows) {
     return Math.max(1, segmentRows() / 2);
   }
 
+  /** A run of more keys has no filter on the heap. So the filters take about 25 MiB at most. */
+  public long filteredKeys() {
+    return 32L * bufferRows();
+  }
+
   /** A file of rows that has reached this size is not merged again. */
   public long settledBytes() {
     return Math.max(4 << 10, 64L * segmentRows());

@@ -1,5 +1,7 @@
 package dev.tallymark.storage.block;
 
+import java.nio.ByteBuffer;
+
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.StoredFile;
 import java.lang.foreign.MemorySegment;
@@ -8,34 +10,36 @@ import java.lang.foreign.ValueLayout;
 /**
  * Consecutive lines of a mapped file. Any thread may read it.
  *
+ * @param memory little-endian. The compiler fails to inline so many reads of a memory segment.
  * @param salt part of each line's checksum, so that a line of another block does not pass
  * @param header what its writer noted about the lines. It is kept in the file's directory.
  */
 @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
-public record Block(StoredFile file, MemorySegment memory, long salt, byte[] header) {
+public record Block(StoredFile file, ByteBuffer memory, long salt, byte[] header) {
   /** The same block, to be written to another file. Damage is found here, and not passed on. */
   public BlockImage copy() {
-    byte[] lines = memory.toArray(ValueLayout.JAVA_BYTE);
-    for (long line = 0; line < lines.length; line += Lines.BYTES) {
+    byte[] lines = new byte[memory.limit()];
+    memory.get(0, lines);
+    for (int line = 0; line < lines.length; line += Lines.BYTES) {
       check(line);
     }
     return new BlockImage(lines, lines.length, salt, header);
   }
 
   /** To be called after the line has been read, and before what was read is used. */
-  void check(long line) {
+  void check(int line) {
     if (!Lines.isIntact(memory, line, salt)) {
       throw new DamagedFile(file, "has a line that fails its checksum");
     }
   }
 
   /** Copies from the payload of the lines that begin at {@code firstLine}. */
-  void read(long firstLine, long from, int length, byte[] into, int at) {
-    long line = firstLine + from / Lines.PAYLOAD_BYTES * Lines.BYTES;
-    int skipped = (int) (from % Lines.PAYLOAD_BYTES);
+  void read(int firstLine, int from, int length, byte[] into, int at) {
+    int line = firstLine + from / Lines.PAYLOAD_BYTES * Lines.BYTES;
+    int skipped = from % Lines.PAYLOAD_BYTES;
     for (int done = 0; done < length; line += Lines.BYTES, skipped = 0) {
       int part = Math.min(length - done, Lines.PAYLOAD_BYTES - skipped);
-      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, line + skipped, into, at + done, part);
+      memory.get(line + skipped, into, at + done, part);
       check(line);
       done += part;
     }

@@ -1,5 +1,8 @@
 package dev.tallymark.storage.block;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.DamagedFile;
@@ -34,17 +37,21 @@ public final class BlockFile implements AutoCloseable {
     }
     In directory = read(file, whole.asSlice(last.natural()), last.fixed(), last.index());
     var blocks = new ArrayList<Block>();
-    for (long offset = 0; directory.hasMore(); offset += blocks.getLast().memory().byteSize()) {
+    for (long offset = 0; directory.hasMore(); offset += blocks.getLast().memory().limit()) {
       MemorySegment lines = whole.asSlice(offset, directory.natural());
-      blocks.add(new Block(file, lines, directory.fixed(), directory.bytes()));
+      blocks.add(new Block(file, bufferOf(lines), directory.fixed(), directory.bytes()));
     }
     return blocks;
   }
 
   private static In read(StoredFile file, MemorySegment lines, long salt, int length) {
     byte[] bytes = new byte[length];
-    new Block(file, lines, salt, new byte[0]).read(0, 0, length, bytes, 0);
+    new Block(file, bufferOf(lines), salt, new byte[0]).read(0, 0, length, bytes, 0);
     return new In(bytes);
+  }
+
+  private static ByteBuffer bufferOf(MemorySegment lines) {
+    return lines.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public void add(BlockImage block) {

@@ -1,5 +1,7 @@
 package dev.tallymark.storage.block;
 
+import java.nio.ByteBuffer;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -19,19 +21,17 @@ final class Lines {
   /** Where the last load of eight bytes within a line begins. */
   static final int LAST_WORD = BYTES - Long.BYTES;
 
-  static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   static final VarHandle ARRAY_WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Lines() {}
 
-  static boolean isIntact(MemorySegment memory, long line, long salt) {
-    long a = mix(mix(salt + line, memory.get(WORD, line)), memory.get(WORD, line + 8));
-    long b = mix(mix(~salt, memory.get(WORD, line + 16)), memory.get(WORD, line + 24));
-    a = mix(mix(a, memory.get(WORD, line + 32)), memory.get(WORD, line + 40));
-    long last = memory.get(WORD, line + LAST_WORD);
-    return withChecksum(a, mix(b, memory.get(WORD, line + 48)), last) == last;
+  static boolean isIntact(ByteBuffer memory, int line, long salt) {
+    long a = mix(mix(salt + line, memory.getLong(line)), memory.getLong(line + 8));
+    long b = mix(mix(~salt, memory.getLong(line + 16)), memory.getLong(line + 24));
+    a = mix(mix(a, memory.getLong(line + 32)), memory.getLong(line + 40));
+    long last = memory.getLong(line + LAST_WORD);
+    return withChecksum(a, mix(b, memory.getLong(line + 48)), last) == last;
   }
 
   /** Writes the checksum that {@link #isIntact} expects. */

@@ -1,5 +1,7 @@
 package dev.tallymark.storage.block;
 
+import java.nio.ByteBuffer;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +19,7 @@ public final class PackedLongs {
   private static final int WIDEST_UNALIGNED = Long.SIZE - Byte.SIZE;
 
   private final Block block;
-  private final MemorySegment memory;
+  private final ByteBuffer memory;
   private final int size;
   private final long @Nullable [] few;
   private final long least;
@@ -103,16 +105,23 @@ public final class PackedLongs {
     return value;
   }
 
-  /**
-   * Loads a number ahead of its use, so that the misses of several reads overlap. It takes any
-   * index, and its result is unchecked: it may only choose what else to touch.
-   */
-  public long touch(int index) {
-    if (bits == 0 || Integer.compareUnsigned(index, size) >= 0) {
-      return 0;
-    }
+  /** Loads a number's line ahead of its use, so that misses overlap. The result means nothing. */
+  public int touch(int index) {
+    return bits == 0 ? 0 : memory.get(offsetOf(lineNumberOf(index)));
+  }
+
+  /** The {@link Spans span} from one number up to the next. */
+  public long span(int index) {
     int number = lineNumberOf(index);
-    return extract(offsetOf(number), index - number * perLine);
+    int place = index - number * perLine;
+    if (bits == 0 || place + 1 == perLine) {
+      int start = (int) get(index);
+      return Spans.of(start, (int) get(index + 1) - start);
+    }
+    int start = (int) extract(offsetOf(number), place);
+    int end = (int) extract(offsetOf(number), place + 1);
+    block.check(offsetOf(number));
+    return Spans.of(start, end - start);
   }
 
   /** Copies consecutive numbers. */
@@ -124,7 +133,7 @@ public final class PackedLongs {
       return;
     }
     for (int index = from, number = lineNumberOf(from); index < to; number++) {
-      long line = offsetOf(number);
+      int line = offsetOf(number);
       int first = number * perLine;
       for (int end = Math.min(to, first + perLine); index < end; index++) {
         into[at + index - from] = extract(line, index - first);
@@ -143,7 +152,7 @@ public final class PackedLongs {
     }
     for (int i = 0; i < count; ) {
       int number = lineNumberOf((int) indexes[i]);
-      long line = offsetOf(number);
+      int line = offsetOf(number);
       int first = number * perLine;
       for (; i < count && indexes[i] < first + perLine; i++) {
         indexes[i] = extract(line, (int) indexes[i] - first);
@@ -162,7 +171,7 @@ public final class PackedLongs {
       return index;
     }
     for (int index = from, number = lineNumberOf(from); index < to; number++) {
-      long line = offsetOf(number);
+      int line = offsetOf(number);
       int first = number * perLine;
       int end = Math.min(to, first + perLine);
       while (index < end
@@ -195,13 +204,13 @@ public final class PackedLongs {
     return (int) Math.multiplyHigh(index, reciprocal);
   }
 
-  private long offsetOf(int lineNumber) {
-    return firstLine + (long) lineNumber * Lines.BYTES;
+  private int offsetOf(int lineNumber) {
+    return firstLine + lineNumber * Lines.BYTES;
   }
 
-  private long extract(long line, int place) {
+  private long extract(int line, int place) {
     int bit = place * bits;
     int at = Math.min(bit >>> 3, Lines.LAST_WORD);
-    return least + ((memory.get(Lines.WORD, line + at) >>> (bit - at * Byte.SIZE)) & mask);
+    return least + ((memory.getLong(line + at) >>> (bit - at * Byte.SIZE)) & mask);
   }
 }

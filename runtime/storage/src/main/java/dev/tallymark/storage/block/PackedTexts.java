@@ -55,7 +55,7 @@ public final class PackedTexts {
   }
 
   public int length(int index) {
-    return prefix.length + (int) (startOf(index + 1) - startOf(index));
+    return prefix.length + startOf(index + 1) - startOf(index);
   }
 
   public byte[] get(int index) {
@@ -78,10 +78,10 @@ public final class PackedTexts {
   /** Copies consecutive strings, one after another, and notes their {@link Spans}. */
   public void read(int from, int to, byte[] into, int at, long[] spans, int firstSpan) {
     int stored = at + (to - from) * prefix.length;
-    long start = startOf(from);
-    block.read(firstLine, start, (int) (startOf(to) - start), into, stored);
+    int start = startOf(from);
+    block.read(firstLine, start, startOf(to) - start, into, stored);
     for (int index = from, next = at; index < to; index++) {
-      int rest = (int) (startOf(index + 1) - start);
+      int rest = startOf(index + 1) - start;
       System.arraycopy(prefix, 0, into, next, prefix.length);
       System.arraycopy(into, stored, into, next + prefix.length, rest);
       spans[firstSpan + index - from] = Spans.of(next, prefix.length + rest);
@@ -96,11 +96,11 @@ public final class PackedTexts {
     if (width <= 0) {
       return starts.touch(index);
     }
-    long line = firstLine + (long) index * width / Lines.PAYLOAD_BYTES * Lines.BYTES;
-    return block.memory().get(Lines.WORD, line);
+    int line = firstLine + index * width / Lines.PAYLOAD_BYTES * Lines.BYTES;
+    return block.memory().getLong(line);
   }
 
-  private long startOf(int index) {
-    return width == VARIOUS ? starts.get(index) : (long) index * width;
+  private int startOf(int index) {
+    return width == VARIOUS ? (int) starts.get(index) : index * width;
   }
 }

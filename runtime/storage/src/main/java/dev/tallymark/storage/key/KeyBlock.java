@@ -1,5 +1,7 @@
 package dev.tallymark.storage.key;
 
+import dev.tallymark.storage.block.Spans;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.storage.block.Block;
 import dev.tallymark.storage.block.BlockBuilder;
@@ -10,9 +12,13 @@ import dev.tallymark.storage.block.PackedTexts;
 /**
  * The keys of one range of ids in a file, in order. The range is divided into buckets of a few
  * keys, and only the bits of an id that its bucket does not tell are stored.
+ *
+ * <p>A block of a small run also has a Bloom filter, which is copied to the heap. Most searches pass
+ * several such runs, and the filter spares each of them two cache misses.
  */
 final class KeyBlock implements KeyTable {
-  private static final int LEAST_KEYS_PER_BUCKET = 2;
+  private static final int LEAST_KEYS_PER_BUCKET = 4;
+  private static final int KEYS_PER_FILTER_WORD = 6;
 
   private final long firstId;
   private final int tagBits;
@@ -20,6 +26,8 @@ final class KeyBlock implements KeyTable {
   private final PackedLongs tags;
   private final PackedLongs states;
   private final PackedTexts texts;
+  private final int rangeBits;
+  private final long[] filter;
 
   KeyBlock(Block block) {
     var header = new In(block.header());
@@ -29,10 +37,14 @@ final class KeyBlock implements KeyTable {
     tags = new PackedLongs(block, header);
     states = new PackedLongs(block, header);
     texts = new PackedTexts(block, header);
+    rangeBits = header.index();
+    var stored = new PackedLongs(block, header);
+    filter = new long[stored.size()];
+    stored.read(0, filter.length, filter, 0);
   }
 
   /** The range has two to the power of {@code rangeBits} ids. */
-  static BlockImage pack(KeyEntries keys, long firstId, int rangeBits) {
+  static BlockImage pack(KeyEntries keys, long firstId, int rangeBits, boolean isFiltered) {
     int buckets = Integer.highestOneBit(Math.max(1, keys.size / LEAST_KEYS_PER_BUCKET));
     int tagBits = rangeBits - Integer.numberOfTrailingZeros(buckets);
     long[] starts = new long[buckets + 1];
@@ -50,7 +62,29 @@ final class KeyBlock implements KeyTable {
     PackedLongs.write(block, tags, 0, keys.size);
     PackedLongs.write(block, keys.states, 0, keys.size);
     PackedTexts.write(block, keys.texts, keys.spans, keys.size);
+    long[] filter = isFiltered ? filterOf(keys, firstId, rangeBits) : new long[] {-1};
+    block.header().natural(rangeBits);
+    PackedLongs.write(block, filter, 0, filter.length);
     return block.finish();
+  }
+
+  private static long[] filterOf(KeyEntries keys, long firstId, int rangeBits) {
+    long[] filter = new long[1 + keys.size / KEYS_PER_FILTER_WORD];
+    for (int i = 0; i < keys.size; i++) {
+      filter[(int) ((keys.ids[i] - firstId) * filter.length >>> rangeBits)] |= bitsOf(keys.ids[i]);
+    }
+    return filter;
+  }
+
+  /** A shift uses only the low six bits of its distance. */
+  private static long bitsOf(long id) {
+    long mixed = KeyIds.firstOf(id) * 0x9E3779B97F4A7C15L >>> 40;
+    return 1L << mixed | 1L << (mixed >>> 6) | 1L << (mixed >>> 12) | 1L << (mixed >>> 18);
+  }
+
+  /** Whether it may have a key with this one's hash. */
+  boolean mayHave(long id) {
+    return (~filter[(int) ((id - firstId) * filter.length >>> rangeBits)] & bitsOf(id)) == 0;
   }
 
   int size() {
@@ -58,16 +92,15 @@ final class KeyBlock implements KeyTable {
   }
 
   @Override
-  public int first(long low, long high) {
-    return next((int) bucketStarts.get(bucketOf(low)) - 1, low, high);
+  public long bucket(long id) {
+    return bucketStarts.span(bucketOf(id));
   }
 
   @Override
-  public int next(int after, long low, long high) {
-    int end = (int) bucketStarts.get(bucketOf(low) + 1);
+  public int find(int from, int to, long low, long high) {
     long mask = (1L << tagBits) - 1;
-    int place = tags.find(after + 1, end, low & mask, high & mask);
-    return place < end ? place : ABSENT;
+    int place = tags.find(from, to, low & mask, high & mask);
+    return place < to ? place : ABSENT;
   }
 
   @Override
@@ -119,8 +152,8 @@ final class KeyBlock implements KeyTable {
   }
 
   @Override
-  public long touchIds(long id) {
-    return tags.touch((int) bucketStarts.touch(bucketOf(id)));
+  public long touchIds(long bucket) {
+    return tags.touch(Math.min(Spans.start(bucket), size() - 1));
   }
 
   @Override

@@ -13,7 +13,6 @@ final class KeyBuffer implements KeyTable {
   private static final int SLOT_WORDS = 3;
   private static final int ID = 1;
   private static final int SPAN = 2;
-  private static final int RANGE_BITS = KeyIds.BITS - KeyIds.PARTITION_BITS;
   private static final long[] NO_SLOTS = new long[2 * SLOT_WORDS];
 
   /** The last slot is always empty. */
@@ -41,9 +40,6 @@ final class KeyBuffer implements KeyTable {
     int length = Spans.length(span);
     texts = ByteArrays.grow(texts, textBytes + length, textBytes);
     System.arraycopy(source, Spans.start(span), texts, textBytes, length);
-    if (3L * (size + 1) > 2L << homeBits) {
-      grow();
-    }
     insert(id, state, Spans.of(textBytes, length));
     textBytes += length;
   }
@@ -70,9 +66,14 @@ final class KeyBuffer implements KeyTable {
     slots[place + SPAN] = span;
   }
 
-  private void grow() {
+  /** It must have room before keys are put in, or those that come in order would pile up. */
+  void makeRoom(int keys) {
+    int neededBits = Long.SIZE - Long.numberOfLeadingZeros(3L * (size + keys) / 2);
+    if (neededBits <= homeBits) {
+      return;
+    }
     long[] old = slots;
-    homeBits++;
+    homeBits = neededBits;
     slots = new long[SLOT_WORDS * ((1 << homeBits) + homeBits)];
     size = 0;
     for (int place = 0; place < old.length; place += SLOT_WORDS) {
@@ -83,17 +84,18 @@ final class KeyBuffer implements KeyTable {
   }
 
   private int homeOf(long id) {
-    return SLOT_WORDS * ((int) (id >>> (RANGE_BITS - homeBits)) & ((1 << homeBits) - 1));
+    return SLOT_WORDS * ((int) (id >>> (KeyIds.PARTITION_SHIFT - homeBits)) & ((1 << homeBits) - 1));
   }
 
   @Override
-  public int first(long low, long high) {
-    return next(homeOf(low) - SLOT_WORDS, low, high);
+  public long bucket(long id) {
+    return Spans.of(homeOf(id), slots.length - homeOf(id));
   }
 
   @Override
-  public int next(int after, long low, long high) {
-    for (int place = after + SLOT_WORDS; slots[place] != 0; place += SLOT_WORDS) {
+  public int find(int from, int to, long low, long high) {
+    int first = Math.ceilDiv(from, SLOT_WORDS) * SLOT_WORDS;
+    for (int place = first; slots[place] != 0; place += SLOT_WORDS) {
       if (Long.compareUnsigned(slots[place + ID] - low, high - low) <= 0) {
         return place;
       }
@@ -137,7 +139,7 @@ final class KeyBuffer implements KeyTable {
   }
 
   @Override
-  public long touchIds(long id) {
+  public long touchIds(long bucket) {
     return 0;
   }
 

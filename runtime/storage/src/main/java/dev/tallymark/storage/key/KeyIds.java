@@ -26,6 +26,7 @@ public final class KeyIds {
   /** Keys are divided by their first bits, so that each of several threads can index its own. */
   static final int PARTITION_BITS = 3;
 
+  static final int PARTITION_SHIFT = BITS - PARTITION_BITS;
   public static final int PARTITIONS = 1 << PARTITION_BITS;
 
   private KeyIds() {}
@@ -41,7 +42,7 @@ public final class KeyIds {
   }
 
   public static int partitionOf(long id) {
-    return (int) (id >>> (BITS - PARTITION_BITS));
+    return (int) (id >>> PARTITION_SHIFT);
   }
 
   static long state(long lastRow, int count) {

@@ -94,6 +94,14 @@ public final class KeyIndex {
     return buffers[KeyIds.partitionOf(id)];
   }
 
+  void makeRoom(NewKeys keys) {
+    for (int partition = 0; partition < buffers.length; partition++) {
+      if (keys.countIn(partition) > 0) {
+        buffers[partition].makeRoom(keys.countIn(partition));
+      }
+    }
+  }
+
   int runCount() {
     return runs.size();
   }
@@ -134,7 +142,7 @@ public final class KeyIndex {
             copyRange(source, from, to, entries);
             entries.merge(from, to, firstKept);
           }
-          return KeyBlock.pack(entries, from, rangeBits);
+          return KeyBlock.pack(entries, from, rangeBits, keys <= limits.filteredKeys());
         });
   }
 

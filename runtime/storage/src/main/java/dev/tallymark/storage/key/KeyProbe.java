@@ -21,6 +21,7 @@ public final class KeyProbe {
   private final long[] states;
   private final long[] spans;
   private final KeyTable[] tables;
+  private final long[] buckets;
   private final int[] places;
 
   /** A bit for each ordinal that another key with the same hash has. */
@@ -28,6 +29,9 @@ public final class KeyProbe {
 
   /** The slots that have not been found yet. */
   private final int[] pending;
+
+  /** Those that may be in the present run. */
+  private final int[] tried;
 
   private int pendingCount;
 
@@ -45,8 +49,10 @@ public final class KeyProbe {
     states = new long[capacity];
     spans = new long[capacity];
     tables = new KeyTable[capacity];
+    buckets = new long[capacity];
     places = new int[capacity];
     takenOrdinals = new int[capacity];
+    tried = new int[capacity];
     pending = new int[capacity];
   }
 
@@ -94,17 +100,18 @@ public final class KeyProbe {
    * Makes some rows the last of their keys, in order. Only one thread at a time may add the keys of
    * a partition.
    */
-  public void add(KeyIndex index, NewKeys rows, int from, int to, long firstPosition) {
-    for (int first = from; first < to; first += ids.length) {
-      int size = Math.min(ids.length, to - first);
-      System.arraycopy(rows.ids, first, ids, 0, size);
-      System.arraycopy(rows.spans, first, spans, 0, size);
-      search(index, size, rows.texts);
+  public void add(KeyIndex index, NewKeys keys) {
+    index.makeRoom(keys);
+    for (int first = 0; first < keys.size(); first += ids.length) {
+      int size = Math.min(ids.length, keys.size() - first);
+      System.arraycopy(keys.ids, first, ids, 0, size);
+      System.arraycopy(keys.spans, first, spans, 0, size);
+      search(index, size, keys.texts);
       for (int slot = 0; slot < size; slot++) {
-        enter(index, slot, rows.texts, firstPosition + rows.rows[first + slot]);
+        enter(index, slot, keys.texts, keys.positions[first + slot]);
       }
-      System.arraycopy(ids, 0, rows.ids, first, size);
-      System.arraycopy(states, 0, rows.earlierStates, first, size);
+      System.arraycopy(ids, 0, keys.ids, first, size);
+      System.arraycopy(states, 0, keys.earlierStates, first, size);
       release(size);
     }
   }
@@ -120,8 +127,9 @@ public final class KeyProbe {
     KeyBuffer buffer = index.bufferOf(ids[slot]);
     long low = KeyIds.firstOf(ids[slot]);
     long high = low + KeyIds.LAST_ORDINAL;
-    int place = buffer.first(low, high);
-    for (; place != KeyTable.ABSENT; place = buffer.next(place, low, high)) {
+    long bucket = buffer.bucket(low);
+    int place = buffer.find(Spans.start(bucket), Spans.end(bucket), low, high);
+    for (; place != KeyTable.ABSENT; place = buffer.find(place + 1, Spans.end(bucket), low, high)) {
       if (KeyIds.lastRow(buffer.state(place)) >= index.tail()) {
         if (buffer.hasText(place, texts, spans[slot])) {
           ids[slot] = low + buffer.ordinal(place);
@@ -152,57 +160,72 @@ public final class KeyProbe {
       takenOrdinals[slot] = 0;
       tables[slot] = index.bufferOf(ids[slot]);
       pending[slot] = slot;
+      tried[slot] = slot;
     }
-    searchTables(index.tail());
+    searchTables(count, index.tail());
     for (int run = index.runCount() - 1; run >= 0 && pendingCount > 0; run--) {
       List<KeyBlock> blocks = index.blocksOfRun(run);
       int shift = KeyIds.BITS - Integer.numberOfTrailingZeros(blocks.size());
+      int passed = 0;
       for (int i = 0; i < pendingCount; i++) {
-        tables[pending[i]] = blocks.get((int) (ids[pending[i]] >>> shift));
+        long id = ids[pending[i]];
+        tried[passed] = pending[i];
+        passed += blocks.get((int) (id >>> shift)).mayHave(id) ? 1 : 0;
       }
-      searchTables(index.tail());
+      for (int i = 0; i < passed; i++) {
+        tables[tried[i]] = blocks.get((int) (ids[tried[i]] >>> shift));
+      }
+      if (passed > 0) {
+        searchTables(passed, index.tail());
+      }
     }
   }
 
-  /** Looks for each pending key in its table. */
-  private void searchTables(long tail) {
+  /** Looks for each of the keys that are to be tried in its table. */
+  private void searchTables(int count, long tail) {
     long spread = source == null ? 0 : KeyIds.LAST_ORDINAL;
     long sum = 0;
-    if (pendingCount > 1) {
-      for (int i = 0; i < pendingCount; i++) {
-        sum += tables[pending[i]].touchBucket(ids[pending[i]]);
-      }
-      for (int i = 0; i < pendingCount; i++) {
-        sum += tables[pending[i]].touchIds(ids[pending[i]]);
-      }
+    for (int i = 0; i < count; i++) {
+      sum += tables[tried[i]].touchBucket(ids[tried[i]]);
     }
-    for (int i = 0; i < pendingCount; i++) {
-      int slot = pending[i];
-      places[slot] = tables[slot].first(ids[slot], ids[slot] + spread);
+    for (int i = 0; i < count; i++) {
+      buckets[tried[i]] = tables[tried[i]].bucket(ids[tried[i]]);
     }
-    for (int i = 0; i < pendingCount; i++) {
-      int slot = pending[i];
-      if (places[slot] != KeyTable.ABSENT) {
-        sum += tables[slot].touchState(places[slot]);
-        sum += source == null ? 0 : tables[slot].touchText(places[slot]);
-      }
+    for (int i = 0; i < count; i++) {
+      sum += tables[tried[i]].touchIds(buckets[tried[i]]);
+    }
+    int hitCount = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = tried[i];
+      places[slot] = findFrom(Spans.start(buckets[slot]), slot, spread);
+      tried[hitCount] = slot;
+      hitCount += ~places[slot] >>> 31;
+    }
+    for (int i = 0; i < hitCount; i++) {
+      sum += tables[tried[i]].touchState(places[tried[i]]);
+      sum += spread == 0 ? 0 : tables[tried[i]].touchText(places[tried[i]]);
     }
     prefetched = sum;
-    int left = 0;
-    for (int i = 0; i < pendingCount; i++) {
-      int slot = pending[i];
-      if (places[slot] == KeyTable.ABSENT || !confirm(slot, spread, tail)) {
-        pending[left++] = slot;
-      }
+    for (int i = 0; i < hitCount; i++) {
+      confirm(tried[i], spread, tail);
     }
-    pendingCount = left;
+    int before = pendingCount;
+    pendingCount = 0;
+    for (int i = 0; i < before; i++) {
+      pending[pendingCount] = pending[i];
+      pendingCount += (int) (states[pending[i]] >>> 63);
+    }
+  }
+
+  private int findFrom(int place, int slot, long spread) {
+    return tables[slot].find(place, Spans.end(buckets[slot]), ids[slot], ids[slot] + spread);
   }
 
   /** An entry whose last row has been dropped is dead, and its id may be another key's by now. */
-  private boolean confirm(int slot, long spread, long tail) {
+  private void confirm(int slot, long spread, long tail) {
     KeyTable table = tables[slot];
     long low = ids[slot];
-    for (int at = places[slot]; at != KeyTable.ABSENT; at = table.next(at, low, low + spread)) {
+    for (int at = places[slot]; at != KeyTable.ABSENT; at = findFrom(at + 1, slot, spread)) {
       long state = table.state(at);
       if (KeyIds.lastRow(state) < tail) {
         continue;
@@ -211,11 +234,10 @@ public final class KeyProbe {
         ids[slot] = source == null ? low : low + table.ordinal(at);
         states[slot] = state;
         places[slot] = at;
-        return true;
+        return;
       }
       takenOrdinals[slot] |= 1 << table.ordinal(at);
     }
-    return false;
   }
 
   private boolean hasText(KeyTable table, int place, byte[] texts, long span) {

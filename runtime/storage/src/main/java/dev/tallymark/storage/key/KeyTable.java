@@ -1,14 +1,16 @@
 package dev.tallymark.storage.key;
 
+import dev.tallymark.storage.block.Spans;
+
 /** Some keys of one range of ids, each at a <i>place</i> with its state and its text. */
 sealed interface KeyTable permits KeyBuffer, KeyBlock {
   int ABSENT = -1;
 
-  /** The first place with an id from one through another. Both must have the same hash. */
-  int first(long low, long high);
+  /** The {@link Spans span} of the places that may have an id's hash. */
+  long bucket(long id);
 
-  /** The next such place. */
-  int next(int place, long low, long high);
+  /** The first place of a range that has an id from one through another, both of one hash. */
+  int find(int from, int to, long low, long high);
 
   /** The last bits of the id at a place. */
   int ordinal(int place);
@@ -25,7 +27,7 @@ sealed interface KeyTable permits KeyBuffer, KeyBlock {
   // These load what the steps of a search will read, so that the misses of many searches overlap.
   long touchBucket(long id);
 
-  long touchIds(long id);
+  long touchIds(long bucket);
 
   long touchState(int place);
 

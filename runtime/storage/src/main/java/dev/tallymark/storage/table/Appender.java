@@ -1,5 +1,8 @@
 package dev.tallymark.storage.table;
 
+import dev.tallymark.storage.key.PieceKeys;
+import java.util.Arrays;
+
 import dev.tallymark.storage.TableLimits;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.key.KeyIds;
@@ -25,11 +28,11 @@ final class Appender {
   /** The rows of one array of bytes. */
   private static final class Piece {
     final NewRows rows;
-    final NewKeys keys;
+    final PieceKeys keys;
     long firstPosition;
     boolean hasHotKeys;
 
-    Piece(NewRows rows, NewKeys keys) {
+    Piece(NewRows rows, PieceKeys keys) {
       this.rows = rows;
       this.keys = keys;
     }
@@ -76,7 +79,7 @@ final class Appender {
 
   private Piece pieceOf(NewRows rows) {
     return new Piece(
-        rows, new NewKeys(seed, rows.source, rows.words[table.keyColumn()], rows.size));
+        rows, new PieceKeys(seed, rows.source, rows.words[table.keyColumn()], rows.size));
   }
 
   private void index(Piece[] pieces, int firstPartition, int endPartition, int worker) {
@@ -85,11 +88,14 @@ final class Appender {
       probe = new KeyProbe(PROBED_KEYS);
       probes[worker] = probe;
     }
-    for (Piece piece : pieces) {
-      int from = piece.keys.startOf(firstPartition);
-      int to = piece.keys.startOf(endPartition);
-      probe.add(table.keys(), piece.keys, from, to, piece.firstPosition);
-    }
+    var keys =
+        new NewKeys(
+            Arrays.stream(pieces).map(piece -> piece.keys).toList(),
+            pieces[0].firstPosition,
+            firstPartition,
+            endPartition);
+    probe.add(table.keys(), keys);
+    keys.report();
   }
 
   private void fill(Piece piece) {
