@@ -185,7 +185,8 @@ public final class FakeFiles {
       }
       return mapped
           .computeIfAbsent(
-              nameOf(file), name -> MemoryFiles.aligned(requireNonNull(contents.get(name))))
+              nameOf(file),
+              name -> MemorySegment.ofArray(requireNonNull(contents.get(name)).clone()))
           .asReadOnly();
     }
 

@@ -53,8 +53,8 @@ public interface FileStore {
   Writer create(long id);
 
   /**
-   * The file's contents, read-only and aligned to 8 bytes. They stay readable until the file is
-   * deleted and no longer held. Only the length is checked here.
+   * The file's contents, read-only, fit to be viewed as buffers. They stay readable until the file
+   * is deleted and no longer held. Only the length is checked here.
    *
    * @throws DamagedFile if the file is missing or has another length
    */

@@ -21,13 +21,6 @@ public final class MemoryFiles implements FileStore {
   private final Holds holds = new Holds(this, files::remove);
   private long lastId;
 
-  /** A copy of the bytes, aligned as {@link #map} promises. */
-  public static MemorySegment aligned(byte[] bytes) {
-    return MemorySegment.ofArray(new long[Math.ceilDiv(bytes.length, Long.BYTES)])
-        .asSlice(0, bytes.length)
-        .copyFrom(MemorySegment.ofArray(bytes));
-  }
-
   @Override
   public synchronized MemoryFiles folder(String name) {
     return folders.computeIfAbsent(name, _ -> new MemoryFiles());
@@ -46,7 +39,7 @@ public final class MemoryFiles implements FileStore {
 
   /** Sets a file's contents, whatever its name says of them. Tests damage files with it. */
   public synchronized void put(StoredFile file, byte[] contents) {
-    files.put(file, aligned(contents).asReadOnly());
+    files.put(file, MemorySegment.ofArray(contents.clone()).asReadOnly());
     holds.revive(file);
   }
 

@@ -1,10 +1,16 @@
 package dev.tallymark.workbench.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Profile;
+import dev.tallymark.bench.traffic.Selection;
+import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
@@ -13,6 +19,7 @@ import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementContext;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.engine.arrange.RowBatch;
+import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
@@ -22,6 +29,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
+import dev.tallymark.server.host.MappedFiles;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Manifest;
 import dev.tallymark.storage.PooledWorkers;
@@ -29,7 +37,10 @@ import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.block.Hashes;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -42,22 +53,11 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tallymark.bench.traffic.Fact;
-import dev.tallymark.bench.traffic.Profile;
-import dev.tallymark.bench.traffic.Selection;
-import dev.tallymark.bench.traffic.Traffic;
-import dev.tallymark.engine.token.Token;
-import dev.tallymark.server.host.MappedFiles;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
- * What the store alone costs, in real files: {@code StoreCosts NORTHGATE-DIR SCRATCH-DIR SHARE HOURS
- * WORKERS}. It keeps one in {@code SHARE} of the benchmark's journeys, with every column that may
- * leave a depot, and packings by both of their keys. One node of eight has a share of 4.
+ * What the store alone costs, in real files: {@code StoreCosts NORTHGATE-DIR SCRATCH-DIR SHARE
+ * HOURS WORKERS}. It keeps one in {@code SHARE} of the benchmark's journeys, with every column that
+ * may leave a depot, and packings by both of their keys. One node of eight has a share of 4.
  */
 public final class StoreCosts {
   private static final long HOUR = 3_600_000;
@@ -114,7 +114,8 @@ public final class StoreCosts {
   private void fill(Profile profile, int share, long end, Workers generators) {
     List<Traffic> traffic =
         IntStream.range(0, GENERATORS)
-            .mapToObj(i -> Selection.ofJourneys(journey -> journey % ((long) share * GENERATORS) == i))
+            .mapToObj(
+                i -> Selection.ofJourneys(journey -> journey % ((long) share * GENERATORS) == i))
             .map(selection -> new Traffic(profile, selection))
             .toList();
     long mostHeap = 0;
@@ -130,13 +131,17 @@ public final class StoreCosts {
           });
       mostHeap = Math.max(mostHeap, sum(Arrangement::heapBytes));
     }
-    report("append and merge", "%d facts, at most %d MiB of heap".formatted(facts.get(), mostHeap >> 20));
+    report(
+        "append and merge",
+        "%d facts, at most %d MiB of heap".formatted(facts.get(), mostHeap >> 20));
   }
 
   /** The rows of each arrangement up to a time, in pieces as large as a backfill's messages. */
   private List<List<byte[]>> generate(List<Traffic> traffic, long time, Workers generators) {
     List<List<byte[]>> pieces =
-        arrangements.stream().map(_ -> Collections.synchronizedList(new ArrayList<byte[]>())).toList();
+        arrangements.stream()
+            .map(_ -> Collections.synchronizedList(new ArrayList<byte[]>()))
+            .toList();
     generators.run(
         traffic.size(),
         (generator, _) -> {
@@ -184,11 +189,16 @@ public final class StoreCosts {
     List<Manifest> manifests = arrangements.stream().map(Arrangement::flush).toList();
     arrangements.forEach(Arrangement::close);
     Iterator<Manifest> inOrder = manifests.iterator();
-    timed(() -> arrangements.replaceAll(one -> Arrangement.open(schema, one.spec(), context, inOrder.next())));
+    timed(
+        () ->
+            arrangements.replaceAll(
+                one -> Arrangement.open(schema, one.spec(), context, inOrder.next())));
     report(
         "open",
         "%d files, %.1f bytes a fact"
-            .formatted(sum(one -> one.files().size()), (double) sum(Arrangement::diskBytes) / facts.get()));
+            .formatted(
+                sum(one -> one.files().size()),
+                (double) sum(Arrangement::diskBytes) / facts.get()));
   }
 
   private void backfill(Source program, Cut cut) {

@@ -20,9 +20,7 @@ import dev.tallymark.storage.row.Symbols;
 import dev.tallymark.storage.table.RowTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -40,6 +38,7 @@ public final class Arrangement {
   private record Earliest(long start, long end, long clock) {}
 
   private final ArrangementSpec spec;
+  private final ArrangementContext context;
   private final long serial;
   private final RowTable table;
   private final Segments segments;
@@ -48,7 +47,7 @@ public final class Arrangement {
   private final ArrivalOrder arrivals;
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
-  private final Map<List<BatchOperator>, RefutedRows> refutations = new HashMap<>();
+  private final SiftFamilies families = new SiftFamilies();
   private volatile Earliest lastEarliest = new Earliest(NONE, NONE, 0);
 
   public Arrangement(Schema schema, ArrangementSpec spec, ArrangementContext context) {
@@ -67,6 +66,7 @@ public final class Arrangement {
       ArrangementContext context,
       Function<List<ColumnKind>, RowTable> newTable) {
     this.spec = spec;
+    this.context = context;
     serial = context.nextSerial();
     decoder = new RowDecoder(spec.types(schema), spec.keyIndex());
     table = newTable.apply(decoder.kinds(spec.clockIndex(schema)));
@@ -134,6 +134,7 @@ public final class Arrangement {
 
   /** The same for several pieces, in order. Many rows are appended on all the workers. */
   public long append(List<byte[]> pieces) {
+    context.appends++;
     if (!expiry.mayJoinOpenSegment(() -> latestClockOf(pieces))) {
       segments.endSegment();
     }
@@ -290,9 +291,14 @@ public final class Arrangement {
     return counters;
   }
 
-  /** What each of the anti-joins on its rows has found lately. It is its own lock. */
-  Map<List<BatchOperator>, RefutedRows> refutations() {
-    return refutations;
+  /** The sifts of its rows that programs share. */
+  SiftFamilies families() {
+    return families;
+  }
+
+  /** It changes whenever an arrangement of the same context gains rows. */
+  long appendsToAny() {
+    return context.appends;
   }
 
   /** All the arrangements of a context hash a key alike. */

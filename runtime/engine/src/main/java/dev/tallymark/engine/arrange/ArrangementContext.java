@@ -11,6 +11,9 @@ public final class ArrangementContext {
   final ArrangementLimits limits;
   private long serials;
 
+  /** How often any of them has gained rows. */
+  long appends;
+
   /** The seed hashes keys. A manifest opens only under the seed that it was written with. */
   public ArrangementContext(FileStore files, Workers workers, long seed, ArrangementLimits limits) {
     this.files = files;

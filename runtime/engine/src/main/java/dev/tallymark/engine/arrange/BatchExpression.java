@@ -64,11 +64,12 @@ sealed interface BatchExpression {
     @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
       long[] values = batch.vector(depth);
-      int firstRow = arrangement.rowOf(batch.first);
-      for (int i = 0; i < selection.size; i++) {
-        values[i] = firstRow + selection.slots[i];
+      if (selection.size > 0) {
+        for (int i = 0; i < selection.size; i++) {
+          values[i] = arrangement.rowOf(batch.positions[selection.slots[i]]);
+        }
+        arrangement.segmentAt(batch.positions[0]).gather(column, values, selection.size);
       }
-      arrangement.segmentAt(batch.first).gather(column, values, selection.size);
       return values;
     }
 
@@ -79,7 +80,7 @@ sealed interface BatchExpression {
 
     @Override
     public byte[] text(RowBatch batch, int slot) {
-      return arrangement.text(batch.first + slot, column);
+      return arrangement.text(batch.positions[slot], column);
     }
   }
 
@@ -137,19 +138,45 @@ sealed interface BatchExpression {
       long[] b = right.evaluate(batch, selection, depth + 1);
       batch.work += selection.size;
       for (int i = 0; i < selection.size; i++) {
-        a[i] =
-            switch (functor) {
-              case ADD -> Math.addExact(a[i], b[i]);
-              case SUBTRACT -> Math.subtractExact(a[i], b[i]);
-              case MULTIPLY -> Math.multiplyExact(a[i], b[i]);
-              case DIVIDE -> Math.divideExact(a[i], b[i]);
-              case MIN -> Math.min(a[i], b[i]);
-              case MAX -> Math.max(a[i], b[i]);
-              case BUCKET -> Math.subtractExact(a[i], Math.floorMod(a[i], Math.max(0, b[i])));
-              default -> throw new IllegalStateException("not a batch functor: " + functor);
-            };
+        a[i] = apply(functor, a[i], b[i]);
       }
       return a;
+    }
+
+    /** A constant, if the arguments are constants and it has a value. */
+    static BatchExpression of(Functor functor, BatchExpression left, BatchExpression right) {
+      try {
+        return left instanceof Constant(long a) && right instanceof Constant(long b)
+            ? new Constant(apply(functor, a, b))
+            : new Arithmetic(functor, left, right);
+      } catch (ArithmeticException leftToTheEngine) {
+        return new Arithmetic(functor, left, right);
+      }
+    }
+
+    /** Such a term always has a value. */
+    boolean isBucketOfClock() {
+      return functor == Functor.BUCKET
+          && right instanceof Constant(long width)
+          && width > 0
+          && switch (left) {
+            case OwnColumn(Arrangement rows, int column) -> column == rows.clockColumn();
+            case PartnerColumn(Arrangement rows, int column) -> column == rows.clockColumn();
+            default -> false;
+          };
+    }
+
+    private static long apply(Functor functor, long a, long b) {
+      return switch (functor) {
+        case ADD -> Math.addExact(a, b);
+        case SUBTRACT -> Math.subtractExact(a, b);
+        case MULTIPLY -> Math.multiplyExact(a, b);
+        case DIVIDE -> Math.divideExact(a, b);
+        case MIN -> Math.min(a, b);
+        case MAX -> Math.max(a, b);
+        case BUCKET -> Math.subtractExact(a, Math.floorMod(a, Math.max(0, b)));
+        default -> throw new IllegalStateException("not a batch functor: " + functor);
+      };
     }
   }
 }

@@ -15,6 +15,12 @@ sealed interface BatchOperator {
   /** Keeps the rows for which an equality or an order of signed integers holds. */
   record Filter(Operator operator, BatchExpression left, BatchExpression right)
       implements BatchOperator {
+    /** It passes every row, but has to evaluate the term. */
+    static Filter hasValue(BatchExpression term) {
+      return new Filter(
+          Operator.GREATER_OR_EQUAL, term, new BatchExpression.Constant(Long.MIN_VALUE));
+    }
+
     @Override
     public void apply(RowBatch batch, Selection selection) {
       long[] a = left.evaluate(batch, selection, 0);
@@ -99,6 +105,10 @@ sealed interface BatchOperator {
    */
   record KeyLookup(boolean negated, Arrangement own, Arrangement searched, List<Filter> conditions)
       implements BatchOperator {
+    KeyLookup withConditions(List<Filter> others) {
+      return new KeyLookup(negated, own, searched, others);
+    }
+
     @Override
     public void apply(RowBatch batch, Selection selection) {
       Selection searching = batch.searching;
@@ -131,14 +141,14 @@ sealed interface BatchOperator {
       unknown.size = 0;
       for (int i = 0; i < selection.size; i++) {
         int slot = selection.slots[i];
-        batch.partners[slot] = batch.lookups.get(own, batch.first + slot, searched);
+        batch.partners[slot] = batch.lookups.get(own, batch.positions[slot], searched);
         unknown.slots[unknown.size] = slot;
         unknown.size += batch.partners[slot] == LookupCache.UNKNOWN ? 1 : 0;
       }
       findLastRows(batch, unknown);
       for (int i = 0; i < unknown.size; i++) {
         int slot = unknown.slots[i];
-        batch.lookups.put(own, batch.first + slot, searched, batch.partners[slot]);
+        batch.lookups.put(own, batch.positions[slot], searched, batch.partners[slot]);
       }
     }
 

@@ -50,18 +50,20 @@ public final class RowBatch {
   /** The rows that are to be sifted. Afterwards, those that have passed. */
   final Selection rows;
 
+  final Selection untested;
   final Selection passing;
   final Selection searching;
   final Selection matching;
   final LookupCache lookups = new LookupCache();
   final KeyProbe probe;
+
+  /** By slot, in ascending order. */
+  final long[] positions;
+
   final long[] partners;
   final boolean[] passed;
   final boolean[] settled;
   private final List<long[]> vectors = new ArrayList<>();
-
-  /** The position of the row in slot zero. */
-  long first;
 
   /** How many values the operators have read or computed. */
   long work;
@@ -73,13 +75,41 @@ public final class RowBatch {
     this.limits = limits;
     int capacity = limits.batchRows();
     rows = new Selection(capacity);
+    untested = new Selection(capacity);
     passing = new Selection(capacity);
     searching = new Selection(capacity);
     matching = new Selection(capacity);
     probe = new KeyProbe(capacity);
+    positions = new long[capacity];
     partners = new long[capacity];
     passed = new boolean[capacity];
     settled = new boolean[capacity];
+  }
+
+  /** So many slots have been given their positions. */
+  void selectFirst(int count) {
+    for (int slot = 0; slot < count; slot++) {
+      rows.slots[slot] = slot;
+    }
+    rows.size = count;
+    work += count;
+  }
+
+  /** Notes in {@code passed} which of some rows pass a pipeline. All do if a term has no value. */
+  void test(List<List<BatchOperator>> pipelines, Selection tested) {
+    tested.mark(passed, false);
+    try {
+      for (List<BatchOperator> pipeline : pipelines) {
+        passing.copy(tested);
+        passing.keepWhere(passed, false);
+        for (int i = 0; i < pipeline.size() && passing.size > 0; i++) {
+          pipeline.get(i).apply(this, passing);
+        }
+        passing.mark(passed, true);
+      }
+    } catch (ArithmeticException leftToTheEngine) {
+      tested.mark(passed, true);
+    }
   }
 
   /** A place for one value for each selected slot. Nested expressions use ascending depths. */

@@ -96,7 +96,17 @@ final class TriggerCursor {
     return filter.bytes() + (long) RANGE_BYTES * ranges.size();
   }
 
+  /** Whether a row has come that may pass. The others do not wake its program. */
   boolean hasNewRows() {
+    if (queued < arrangement.head()
+        && queued >= arrangement.tail()
+        && arrangement.head() < arrangement.segmentEnd(queued)) {
+      long first = filter.firstCandidate(queued);
+      if (growing != null && growing.end == queued && arrangement.rowOf(queued) > 0) {
+        growing.end = first;
+      }
+      queued = first;
+    }
     return queued < arrangement.head();
   }
 
@@ -171,13 +181,14 @@ final class TriggerCursor {
    */
   int siftNext(RowBatch batch, long through, LongPredicate survivors) {
     Range range = current != null ? current : begin(through);
-    long end = Math.min(range.end, position + batch.limits.batchRows());
+    long end = range.end;
     int sifted = 0;
     if (position >= arrangement.tail()) {
-      sifted = select(batch, position, end, range.from, limit);
+      end = filter.select(batch, position, range.end);
+      sifted = (int) (end - position) - keepBetween(batch, range.from, limit);
       filter.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
-        long survivor = batch.first + batch.rows.slots[i];
+        long survivor = batch.positions[batch.rows.slots[i]];
         if (!survivors.test(survivor)) {
           end = survivor + 1;
           requeueFrom(end, range);
@@ -214,14 +225,14 @@ final class TriggerCursor {
       if (range.start < arrangement.tail()) {
         return true;
       }
-      long end = Math.min(range.end, range.start + batch.limits.batchRows());
       long workBefore = batch.work;
       OptionalLong wasSkipped = skipped;
-      select(batch, range.start, end, range.from, Time.FOR_EVER);
+      long end = filter.select(batch, range.start, range.end);
+      var _ = keepBetween(batch, range.from, Time.FOR_EVER);
       skipped = wasSkipped;
       filter.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
-        survivors.accept(batch.first + batch.rows.slots[i]);
+        survivors.accept(batch.positions[batch.rows.slots[i]]);
       }
       rowsLeft -= end - range.start;
       workLeft -= batch.work - workBefore;
@@ -287,20 +298,16 @@ final class TriggerCursor {
     return range;
   }
 
-  /**
-   * Selects the rows that have the filter's constant and a clock in the range. Returns how many
-   * rows are done with once those are sifted.
-   */
-  private int select(RowBatch batch, long start, long end, long from, long through) {
+  /** Keeps the batch's rows that have a clock in the range, and returns how many others it had. */
+  private int keepBetween(RowBatch batch, long from, long through) {
     RowBatch.Selection rows = batch.rows;
-    int count = (int) (end - start);
-    batch.first = start;
-    batch.work += count;
-    filter.selectGuarded(batch, count);
-    int ruledOut = count - rows.size;
-    Segment segment = arrangement.segmentAt(start);
+    int count = rows.size;
+    if (count == 0) {
+      return 0;
+    }
+    Segment segment = arrangement.segmentAt(batch.positions[0]);
     if (order == null && from <= segment.earliest() && segment.latest() <= through) {
-      return count;
+      return 0;
     }
     long[] clocks = order == null ? clock.evaluate(batch, rows, 0) : order.evaluate(batch, rows);
     long least = skipped.orElse(Time.FOR_EVER);
@@ -316,6 +323,6 @@ final class TriggerCursor {
     }
     rows.size = kept;
     skipped = skips ? OptionalLong.of(least) : OptionalLong.empty();
-    return ruledOut + kept;
+    return count - kept;
   }
 }

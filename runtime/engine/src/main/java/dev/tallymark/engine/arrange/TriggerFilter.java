@@ -22,6 +22,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -53,15 +54,23 @@ final class TriggerFilter {
    */
   private static final long MAX_VALUES_PER_ROW = 16_384;
 
+  /** A verdict takes a bit for every row, so it is shared only if one in so many needs one. */
+  private static final int SPARSEST_SHARED = 32;
+
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable own;
+
+  /** The table may have moved to another arrangement by the time that this is closed. */
+  private final Arrangement sifted;
+
   private final List<List<BatchOperator>> pipelines = new ArrayList<>();
 
-  /** A column that every trigger compares with one constant, or -1, and that constant. */
-  private int guardColumn = -1;
+  private final @Nullable ConstantGuards guards;
+  private @Nullable FamilySift family;
 
-  private long guardValue;
-  private @Nullable RefutedRows refuted;
+  /** The verdicts on the batch that was selected last, if they are shared. */
+  private FamilySift.@Nullable Page page;
+
   private final long leastClock;
 
   private final Optional<VariableWait> variableWait;
@@ -71,13 +80,14 @@ final class TriggerFilter {
   TriggerFilter(ArrangedRead read, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
     this.tables = tables;
     own = requireNonNull(tables.get(read.relation()));
+    sifted = own.arrangement();
     variableWait = read.variableWait();
     for (Trigger trigger : triggers) {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
     }
-    findGuard();
-    if (pipelines.size() == 1 && RefutedRows.suits(pipelines.getFirst())) {
-      refuted = RefutedRows.open(own.arrangement(), pipelines.getFirst());
+    guards = ConstantGuards.of(pipelines);
+    if (FamilySift.suits(pipelines)) {
+      family = sifted.families().join(pipelines, sifted);
     }
     leastClock = triggers.stream().mapToLong(Trigger::leastClock).min().orElse(Time.NEVER);
   }
@@ -89,7 +99,7 @@ final class TriggerFilter {
 
   /** For a table with a variable wait. */
   SiftOrder order(long horizonMillis, boolean overdue) {
-    var clock = new OwnColumn(own.arrangement(), own.arrangement().clockColumn());
+    var clock = new OwnColumn(sifted, sifted.clockColumn());
     return new SiftOrder(clock, deadlines, horizonMillis, own.since(), overdue);
   }
 
@@ -103,24 +113,38 @@ final class TriggerFilter {
     unreadStatics.clear();
   }
 
-  /** Selects those of so many rows from the batch's first that no single constant rules out. */
-  void selectGuarded(RowBatch batch, int count) {
-    Arrangement rows = own.arrangement();
-    int[] slots = batch.rows.slots;
-    if (guardColumn >= 0) {
-      int first = rows.rowOf(batch.first);
-      batch.rows.size =
-          rows.segmentAt(batch.first)
-              .findEqual(guardColumn, guardValue, first, first + count, slots);
-      for (int i = 0; i < batch.rows.size; i++) {
-        slots[i] -= first;
+  /** The first position from this one on, in its segment, that no constant rules out. */
+  long firstCandidate(long position) {
+    Segment segment = sifted.segmentAt(position);
+    return guards == null
+        ? position
+        : segment.start() + guards.firstRow(segment, sifted.rowOf(position));
+  }
+
+  /**
+   * Fills the batch with those rows of a range in one segment that neither a constant nor its
+   * family rules out. Returns how far it has looked.
+   */
+  long select(RowBatch batch, long from, long to) {
+    page = family == null ? null : family.pageAt(from, guards == null);
+    if (page != null) {
+      return page.select(batch, from, to);
+    }
+    if (guards == null) {
+      int count = (int) Math.min(to - from, batch.positions.length);
+      for (int slot = 0; slot < count; slot++) {
+        batch.positions[slot] = from + slot;
       }
-      return;
+      batch.selectFirst(count);
+      return from + count;
     }
-    for (int slot = 0; slot < count; slot++) {
-      slots[slot] = slot;
+    Segment segment = sifted.segmentAt(from);
+    long start = segment.start();
+    long end = start + guards.select(batch, segment, (int) (from - start), (int) (to - start));
+    if (family != null && (batch.rows.size - 1L) * SPARSEST_SHARED >= end - from) {
+      page = family.pageAt(from, true);
     }
-    batch.rows.size = count;
+    return page == null ? end : page.select(batch, from, to);
   }
 
   /** Lets only the rows pass that have one of these symbols in a column of the table. */
@@ -128,50 +152,35 @@ final class TriggerFilter {
     stopSharing();
     var members = new LongOpenHashSet();
     symbols.forEach(symbol -> members.add(Symbols.wordOf(symbol)));
-    var test =
-        new Membership(new OwnColumn(own.arrangement(), own.arrangedColumn(column)), members);
+    var test = new Membership(new OwnColumn(sifted, own.arrangedColumn(column)), members);
     pipelines.forEach(pipeline -> pipeline.addFirst(test));
   }
 
   /** Lets only the rows pass whose keys have such a hash. */
   void restrictKeys(LongPredicate hashes) {
     stopSharing();
-    var test = new KeyTest(own.arrangement(), hashes);
+    var test = new KeyTest(sifted, hashes);
     pipelines.forEach(pipeline -> pipeline.add(test));
   }
 
-  /** Leaves in the batch's {@code rows} those that pass some trigger. */
+  /** Leaves those of the rows that were just selected which pass some trigger. */
   void sift(RowBatch batch) {
-    RefutedRows shared = refuted != null && refuted.isShared() ? refuted : null;
-    if (shared != null) {
-      shared.discardKnown(batch);
+    if (page != null) {
+      page.sift(batch);
+      page = null;
     }
-    batch.rows.mark(batch.passed, false);
-    try {
-      for (List<BatchOperator> pipeline : pipelines) {
-        batch.passing.copy(batch.rows);
-        for (int i = 0; i < pipeline.size() && batch.passing.size > 0; i++) {
-          pipeline.get(i).apply(batch, batch.passing);
-        }
-        batch.passing.mark(batch.passed, true);
-      }
-    } catch (ArithmeticException leftToTheEngine) {
-      return;
-    }
-    if (shared != null) {
-      shared.note(batch);
-    }
+    batch.test(pipelines, batch.rows);
     batch.rows.keepWhere(batch.passed, true);
   }
 
   long bytes() {
-    return refuted == null ? 0 : refuted.bytes();
+    return family == null ? 0 : family.bytes();
   }
 
   private void stopSharing() {
-    if (refuted != null) {
-      refuted.close();
-      refuted = null;
+    if (family != null) {
+      sifted.families().leave(family);
+      family = null;
     }
   }
 
@@ -182,7 +191,7 @@ final class TriggerFilter {
   /** A row's likeliest witness is in its own arrangement, where its key need not be looked up. */
   private List<Lookup> cheapestFirst(List<Lookup> lookups) {
     Predicate<Lookup> isElsewhere =
-        one -> requireNonNull(tables.get(one.atom().relation())).arrangement() != own.arrangement();
+        one -> requireNonNull(tables.get(one.atom().relation())).arrangement() != sifted;
     return lookups.stream()
         .sorted(
             Comparator.comparing(Lookup::negated)
@@ -190,26 +199,9 @@ final class TriggerFilter {
         .toList();
   }
 
-  private void findGuard() {
-    for (BatchOperator first :
-        pipelines.isEmpty() ? List.<BatchOperator>of() : pipelines.getFirst()) {
-      if (first instanceof Filter(Operator operator, OwnColumn(_, int column), var other)
-          && (other instanceof Constant || other instanceof BatchExpression.SymbolConstant)
-          && operator == Operator.EQUAL
-          && pipelines.stream().allMatch(pipeline -> pipeline.contains(first))) {
-        guardColumn = column;
-        guardValue =
-            other instanceof Constant(long value)
-                ? value
-                : ((BatchExpression.SymbolConstant) other).word();
-        return;
-      }
-    }
-  }
-
   private List<BatchOperator> compile(Trigger trigger) {
     var scope = new Scope(Map.of());
-    scope.bind(trigger.atom(), own, column -> new OwnColumn(own.arrangement(), column));
+    scope.bind(trigger.atom(), own, column -> new OwnColumn(sifted, column));
     variableWait.ifPresentOrElse(wait -> compile(wait, scope), () -> scope.test(trigger.filters()));
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
     var tested = new HashSet<>(trigger.filters());
@@ -230,7 +222,7 @@ final class TriggerFilter {
       // A variable that only the enclosing join binds must not be taken for the negation's own.
       if (!lookup.negated()
           || (inner.isExact && scope.known.keySet().containsAll(lookup.outer()))) {
-        pipeline.add(new KeyLookup(lookup.negated(), own.arrangement(), searched, inner.filters));
+        pipeline.add(new KeyLookup(lookup.negated(), sifted, searched, inner.filters));
       }
     }
     return pipeline;
@@ -241,7 +233,7 @@ final class TriggerFilter {
    * since}, and programs that began at different times have equal operators.
    */
   private boolean isNoEarlier(PartnerColumn partner, List<Filter> conditions) {
-    var row = new OwnColumn(own.arrangement(), own.arrangement().clockColumn());
+    var row = new OwnColumn(sifted, sifted.clockColumn());
     return conditions.contains(new Filter(Operator.LESS, row, partner))
         || conditions.contains(new Filter(Operator.LESS_OR_EQUAL, row, partner))
         || conditions.contains(new Filter(Operator.GREATER, partner, row))
@@ -349,8 +341,8 @@ final class TriggerFilter {
       }
       known.put(variable, Optional.of(value));
       // A definition fails where its term has no value, even if nothing reads the variable.
-      if (value instanceof Arithmetic) {
-        filters.add(new Filter(Operator.EQUAL, value, value));
+      if (value instanceof Arithmetic arithmetic && !arithmetic.isBucketOfClock()) {
+        filters.add(Filter.hasValue(value));
       }
       return true;
     }
@@ -376,7 +368,7 @@ final class TriggerFilter {
                 && isSigned(arguments.getFirst()) -> {
           Optional<BatchExpression> right = expression(arguments.getLast());
           yield expression(arguments.getFirst())
-              .<BatchExpression>flatMap(a -> right.map(b -> new Arithmetic(functor, a, b)))
+              .flatMap(a -> right.map(b -> Arithmetic.of(functor, a, b)))
               .filter(whole -> nodesOf(whole) <= MOST_NODES);
         }
         case Term.Call _ -> Optional.empty();

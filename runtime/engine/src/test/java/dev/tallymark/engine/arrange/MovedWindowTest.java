@@ -4,10 +4,13 @@ import static dev.tallymark.engine.arrange.ArrangedRig.closedThrough;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.storage.row.Symbols;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Counts of a window whose first row came long before its time, and has been moved since. */
+/** Counts of a window whose first row has been moved, or whose groups are hard to tell apart. */
 class MovedWindowTest {
   private static final String PARCELS_BY_DEPOT =
       """
@@ -16,6 +19,17 @@ class MovedWindowTest {
       .decl out(d: symbol, w: time, n: number)
       .output out
       out(d, w, n) :- seen(_, d, w), n = count : { seen(_, d, w) }.""";
+
+  @Test
+  void depotsWhoseNamesHaveOneHashAreCountedApart() {
+    var rig = new ArrangedRig(PARCELS_BY_DEPOT, LocalWork.ON_SHARDS, ArrangementLimits.DEFAULT);
+    List<String> depots = Collisions.of(Symbols::wordOf).stream().sorted().toList();
+    depots.forEach(depot -> rig.append("scan", "a", depot, 100L));
+    rig.advance(Cut.level(new Roster(depots), ArrangedRig.SCHEMA.streams().size(), 109));
+
+    assertThat(rig.answers)
+        .containsOnly(List.of(depots.getFirst(), 100L, 1L), List.of(depots.getLast(), 100L, 1L));
+  }
 
   @Test
   void theDepotThatClosesFirstIsCountedThoughAnotherBeganTheWindow() {

@@ -1,11 +1,8 @@
 package dev.tallymark.storage.block;
 
-import java.nio.ByteBuffer;
-
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.StoredFile;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 
 /**
  * Consecutive lines of a mapped file. Any thread may read it.

@@ -1,14 +1,13 @@
 package dev.tallymark.storage.block;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 

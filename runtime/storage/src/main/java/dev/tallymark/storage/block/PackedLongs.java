@@ -1,10 +1,8 @@
 package dev.tallymark.storage.block;
 
-import java.nio.ByteBuffer;
-
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,20 +1,19 @@
 package dev.tallymark.storage.key;
 
-import dev.tallymark.storage.block.Spans;
-
 import dev.tallymark.seal.In;
 import dev.tallymark.storage.block.Block;
 import dev.tallymark.storage.block.BlockBuilder;
 import dev.tallymark.storage.block.BlockImage;
 import dev.tallymark.storage.block.PackedLongs;
 import dev.tallymark.storage.block.PackedTexts;
+import dev.tallymark.storage.block.Spans;
 
 /**
  * The keys of one range of ids in a file, in order. The range is divided into buckets of a few
  * keys, and only the bits of an id that its bucket does not tell are stored.
  *
- * <p>A block of a small run also has a Bloom filter, which is copied to the heap. Most searches pass
- * several such runs, and the filter spares each of them two cache misses.
+ * <p>A block of a small run also has a Bloom filter, which is copied to the heap. Most searches
+ * pass several such runs, and the filter spares each of them two cache misses.
  */
 final class KeyBlock implements KeyTable {
   private static final int LEAST_KEYS_PER_BUCKET = 4;

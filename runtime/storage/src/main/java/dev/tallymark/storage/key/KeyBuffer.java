@@ -84,7 +84,8 @@ final class KeyBuffer implements KeyTable {
   }
 
   private int homeOf(long id) {
-    return SLOT_WORDS * ((int) (id >>> (KeyIds.PARTITION_SHIFT - homeBits)) & ((1 << homeBits) - 1));
+    return SLOT_WORDS
+        * ((int) (id >>> (KeyIds.PARTITION_SHIFT - homeBits)) & ((1 << homeBits) - 1));
   }
 
   @Override

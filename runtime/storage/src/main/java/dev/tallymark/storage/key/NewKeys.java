@@ -4,8 +4,8 @@ import dev.tallymark.storage.block.Spans;
 import java.util.List;
 
 /**
- * The keys that some partitions have in consecutive pieces, sorted by the first bits of their hashes
- * and then by position. Searching in that order reads each run from its start to its end.
+ * The keys that some partitions have in consecutive pieces, sorted by the first bits of their
+ * hashes and then by position. Searching in that order reads each run from its start to its end.
  */
 public final class NewKeys {
   private static final int KEYS_PER_BIN = 4;
@@ -91,7 +91,9 @@ public final class NewKeys {
   }
 
   int countIn(int partition) {
-    return count(partition, partition + 1);
+    return firstPartition <= partition && partition < endPartition
+        ? count(partition, partition + 1)
+        : 0;
   }
 
   private int count(int from, int to) {

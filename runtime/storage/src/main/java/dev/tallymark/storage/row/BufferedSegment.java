@@ -138,13 +138,22 @@ public final class BufferedSegment implements Segment {
     return texts[column][row];
   }
 
-  @Override
-  public int findEqual(int column, long word, int from, int to, int[] found) {
+  private Long2ObjectOpenHashMap<IntArrayList> rowsByWord(int column) {
     RowsByWord index = indexes[column];
     if (index.size < size) {
       index.extend(words[column], size);
     }
-    if (!(index.rows.get(word) instanceof IntArrayList rows)) {
+    return index.rows;
+  }
+
+  @Override
+  public int distinctWords(int column) {
+    return rowsByWord(column).size();
+  }
+
+  @Override
+  public int findEqual(int column, long word, int from, int to, int[] found) {
+    if (!(rowsByWord(column).get(word) instanceof IntArrayList rows)) {
       return 0;
     }
     int place = Arrays.binarySearch(rows.elements(), 0, rows.size(), from);

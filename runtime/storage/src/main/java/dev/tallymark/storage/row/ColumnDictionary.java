@@ -30,6 +30,10 @@ final class ColumnDictionary {
     groups = new PackedLongs(block, header);
   }
 
+  int size() {
+    return words.size();
+  }
+
   long word(int code) {
     return words.get(code);
   }

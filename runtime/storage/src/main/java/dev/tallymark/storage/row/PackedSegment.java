@@ -107,6 +107,11 @@ final class PackedSegment implements Segment {
   }
 
   @Override
+  public int distinctWords(int column) {
+    return dictionaries[column] instanceof ColumnDictionary listed ? listed.size() : 0;
+  }
+
+  @Override
   public int findEqual(int column, long word, int from, int to, int[] found) {
     return dictionaries[column] instanceof ColumnDictionary listed
         ? listed.findEqual(columns[column], word, from, to, found)

@@ -23,6 +23,9 @@ public sealed interface Segment permits BufferedSegment, PackedSegment {
   /** The text of a symbol whose word is a hash. It must not be changed. */
   byte[] text(int row, int column);
 
+  /** How many different words a column has, or zero if {@link #findEqual} must look at each row. */
+  int distinctWords(int column);
+
   /**
    * Finds the rows of a range that have a word in a column, in ascending order, until {@code found}
    * is full. Returns how many it found. Its cost follows that number, and not the range.

@@ -1,15 +1,14 @@
 package dev.tallymark.storage.table;
 
-import dev.tallymark.storage.key.PieceKeys;
-import java.util.Arrays;
-
 import dev.tallymark.storage.TableLimits;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.key.KeyIds;
 import dev.tallymark.storage.key.KeyProbe;
 import dev.tallymark.storage.key.NewKeys;
+import dev.tallymark.storage.key.PieceKeys;
 import dev.tallymark.storage.row.BufferedSegment;
 import dev.tallymark.storage.row.Segments;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Function;

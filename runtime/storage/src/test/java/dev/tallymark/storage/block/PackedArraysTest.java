@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.storage.MemoryFiles;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -68,7 +69,7 @@ class PackedArraysTest {
   @Test
   void aLineFailsItsCheckWithAnyBitChangedOrInAnotherPlace() {
     byte[] lines = new byte[2 * Lines.BYTES];
-    MemorySegment memory = MemorySegment.ofArray(lines);
+    ByteBuffer memory = ByteBuffer.wrap(lines).order(ByteOrder.LITTLE_ENDIAN);
     assertThat(Lines.isIntact(memory, 0, 5)).as("zeros").isFalse();
     random.nextBytes(lines);
     Lines.seal(lines, 0, 5);

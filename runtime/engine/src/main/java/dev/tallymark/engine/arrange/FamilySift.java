@@ -1,0 +1,188 @@
+package dev.tallymark.engine.arrange;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sift for the programs whose operators differ only in their {@link Thresholds}. Its
+ * <i>envelope</i> has the loosest of each, so a row that it discards is of no use to any of them.
+ * The first member to reach a row tests it, and each then sifts only the rows that have passed.
+ *
+ * <p>A witness stays a witness, so the verdicts of anti-joins last. Any other holds only until some
+ * arrangement gains a row. The members may run on several threads.
+ */
+final class FamilySift {
+  private static final int PAGE_BITS = 12;
+  private static final int PAGE_BYTES = 160 + (2 << PAGE_BITS) / Byte.SIZE;
+
+  /** Verdicts that do not last are wanted again only by the members that run in the same turn. */
+  private static final int MOST_FLEETING_PAGES = 256;
+
+  private final SiftFamilies families;
+  private final Arrangement rows;
+  private final List<List<BatchOperator>> shape;
+  private final boolean verdictsLast;
+  private final LongArrayList loosest = new LongArrayList();
+  private final LongArrayList tightest = new LongArrayList();
+
+  /** By their numbers, in the order of their last use. */
+  private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private List<List<BatchOperator>> envelope = List.of();
+  private int members;
+
+  FamilySift(SiftFamilies families, Arrangement rows, List<List<BatchOperator>> shape) {
+    this.families = families;
+    this.rows = rows;
+    this.shape = shape;
+    verdictsLast =
+        searchesOf(shape)
+            .allMatch(one -> one instanceof BatchOperator.KeyLookup lookup && lookup.negated());
+  }
+
+  /** Filters alone cost less than sharing them would. */
+  static boolean suits(List<List<BatchOperator>> pipelines) {
+    return searchesOf(pipelines).findAny().isPresent();
+  }
+
+  private static Stream<BatchOperator> searchesOf(List<List<BatchOperator>> pipelines) {
+    return pipelines.stream()
+        .flatMap(List::stream)
+        .filter(one -> !(one instanceof BatchOperator.Filter));
+  }
+
+  List<List<BatchOperator>> shape() {
+    return shape;
+  }
+
+  /** A member that widens the envelope voids the verdicts so far. */
+  synchronized void admit(List<List<BatchOperator>> pipelines) {
+    var directions = new IntArrayList();
+    var own = new LongArrayList();
+    var _ =
+        Thresholds.replace(
+            pipelines,
+            (threshold, direction) -> {
+              directions.add(direction);
+              own.add(threshold);
+              return threshold;
+            });
+    if (members++ == 0) {
+      loosest.addAll(own);
+      tightest.addAll(own);
+    }
+    for (int i = 0; i < own.size(); i++) {
+      LongArrayList greatest = directions.getInt(i) > 0 ? loosest : tightest;
+      LongArrayList least = directions.getInt(i) > 0 ? tightest : loosest;
+      greatest.set(i, Math.max(greatest.getLong(i), own.getLong(i)));
+      least.set(i, Math.min(least.getLong(i), own.getLong(i)));
+    }
+    List<List<BatchOperator>> widened = Thresholds.envelope(with(loosest), with(tightest));
+    if (!widened.equals(envelope)) {
+      envelope = widened;
+      forgetPages();
+    }
+  }
+
+  /** Says whether that was its last member. */
+  synchronized boolean dismiss() {
+    if (--members < 2) {
+      forgetPages();
+    }
+    return members == 0;
+  }
+
+  /** Each member's share. */
+  synchronized long bytes() {
+    return (long) PAGE_BYTES * pages.size() / members;
+  }
+
+  /** The verdicts around a position. Null if it has none, and is not to begin or share any. */
+  synchronized @Nullable Page pageAt(long position, boolean mayBegin) {
+    Page page = pages.getAndMoveToLast(position >>> PAGE_BITS);
+    if (page != null || !mayBegin || members < 2) {
+      return page;
+    }
+    boolean isShort = families.spend(PAGE_BYTES);
+    while (!pages.isEmpty()
+        && (isShort
+            || (pages.firstLongKey() + 1) << PAGE_BITS <= rows.tail()
+            || (!verdictsLast && pages.size() >= MOST_FLEETING_PAGES))) {
+      pages.removeFirst();
+      isShort = families.spend(-PAGE_BYTES);
+    }
+    page = new Page(position >>> PAGE_BITS << PAGE_BITS, envelope);
+    pages.put(position >>> PAGE_BITS, page);
+    return page;
+  }
+
+  private List<List<BatchOperator>> with(LongArrayList thresholds) {
+    var inOrder = thresholds.iterator();
+    return Thresholds.replace(shape, (_, _) -> inOrder.nextLong());
+  }
+
+  private void forgetPages() {
+    var _ = families.spend((long) -PAGE_BYTES * pages.size());
+    pages.clear();
+  }
+
+  /** The verdicts on some consecutive rows. A member holds its lock for one batch at most. */
+  final class Page {
+    private final long start;
+    private final List<List<BatchOperator>> operators;
+    private final BitSet passed = new BitSet();
+    private final BitSet discarded = new BitSet();
+    private long appends;
+
+    private Page(long start, List<List<BatchOperator>> operators) {
+      this.start = start;
+      this.operators = operators;
+    }
+
+    /**
+     * Fills the batch with rows of one segment that are not known to be discarded. Returns how far
+     * it has looked.
+     */
+    synchronized long select(RowBatch batch, long from, long to) {
+      if (!verdictsLast && appends != rows.appendsToAny()) {
+        appends = rows.appendsToAny();
+        passed.clear();
+        discarded.clear();
+      }
+      int end = (int) Math.min(to - start, 1 << PAGE_BITS);
+      int row = discarded.nextClearBit((int) (from - start));
+      int count = 0;
+      for (; row < end && count < batch.positions.length; row = discarded.nextClearBit(row + 1)) {
+        batch.positions[count++] = start + row;
+      }
+      batch.selectFirst(count);
+      return start + Math.min(row, end);
+    }
+
+    /** Leaves those of the rows that it has selected which pass the envelope. */
+    synchronized void sift(RowBatch batch) {
+      RowBatch.Selection untested = batch.untested;
+      untested.size = 0;
+      for (int i = 0; i < batch.rows.size; i++) {
+        int row = (int) (batch.positions[batch.rows.slots[i]] - start);
+        untested.slots[untested.size] = batch.rows.slots[i];
+        untested.size += passed.get(row) || discarded.get(row) ? 0 : 1;
+      }
+      batch.test(operators, untested);
+      for (int i = 0; i < untested.size; i++) {
+        int slot = untested.slots[i];
+        (batch.passed[slot] ? passed : discarded).set((int) (batch.positions[slot] - start));
+      }
+      for (int i = 0; i < batch.rows.size; i++) {
+        int slot = batch.rows.slots[i];
+        batch.passed[slot] = passed.get((int) (batch.positions[slot] - start));
+      }
+      batch.rows.keepWhere(batch.passed, true);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.tallymark.engine.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import dev.tallymark.storage.MemoryFiles;
+import dev.tallymark.storage.row.Symbols;
+import java.util.HashMap;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Which rows the programs on one arrangement sift, alone and in families. */
+class TriggerFilterTest {
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, weight: number)"))
+          .orElseThrow();
+  private static final String SILENT =
+      "scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %s }";
+  private static final String MOVED =
+      "scan{parcel: p, at: t, depot: d}, scan{parcel: p, at: u, depot: e}, d != e, t < u, u <= t + %s";
+
+  private final RowBatch batch = new RowBatch(ArrangementLimits.DEFAULT);
+  private final Arrangement rows =
+      new Arrangement(
+          SCHEMA,
+          new ArrangementSpec(0, 0, List.of(0, 1, 2, 3), List.of()),
+          new ArrangementContext(new MemoryFiles(), 1, ArrangementLimits.DEFAULT));
+
+  @Test
+  void theSecondProgramOfAFamilySearchesOnlyForTheRowsThatPassedItsEnvelope() {
+    LongStream.of(10, 12, 14, 16, 30).forEach(at -> scan("a", "d0", at, 1));
+    TriggerFilter longer = filterOf(SILENT.formatted(20), 0);
+    TriggerFilter shorter = filterOf(SILENT.formatted("2 * 5"), 3);
+
+    assertThat(survivorsOf(longer)).containsExactly(4L);
+    long firstWork = batch.work;
+    assertThat(survivorsOf(shorter)).containsExactly(3L, 4L);
+    assertThat(batch.work - firstWork).isLessThan(firstWork / 2);
+
+    longer.close();
+    shorter.close();
+    assertThat(rows.families().size()).isZero();
+  }
+
+  @Test
+  void aProgramWithALooserThresholdTakesNoEarlierVerdict() {
+    LongStream.of(10, 25).forEach(at -> scan("a", "d0", at, 1));
+    var _ = filterOf(SILENT.formatted(21), 0);
+    assertThat(survivorsOf(filterOf(SILENT.formatted(20), 0))).containsExactly(1L);
+
+    assertThat(survivorsOf(filterOf(SILENT.formatted(10), 0))).containsExactly(0L, 1L);
+    assertThat(rows.families().size()).isOne();
+  }
+
+  @Test
+  void aRowThatHadNoPartnerIsSearchedAgainOnceRowsHaveCome() {
+    scan("a", "d0", 10, 1);
+    TriggerFilter first = filterOf(MOVED.formatted(10), 0);
+    TriggerFilter second = filterOf(MOVED.formatted(20), 0);
+    assertThat(survivorsOf(first)).isEmpty();
+
+    scan("a", "d1", 25, 1);
+    assertThat(survivorsOf(first)).isEmpty();
+    assertThat(survivorsOf(second)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void aWitnessWhoseSumOverflowsForOneProgramRefutesNothingForIt() {
+    String heavier =
+        "scan{parcel: p, at: t, weight: w}, !{ scan{parcel: p, at: u, weight: x}, t < u, u <= t + 9, x <= w + %s }";
+    scan("a", "d0", 10, Long.MAX_VALUE - 15);
+    scan("a", "d0", 11, 1);
+    TriggerFilter fitting = filterOf(heavier.formatted(10), 0);
+    TriggerFilter overflowing = filterOf(heavier.formatted(20), 0);
+
+    assertThat(survivorsOf(fitting)).containsExactly(1L);
+    assertThat(survivorsOf(overflowing)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void aProgramForOneDepotLooksOnlyAtItsRowsAndSleepsThroughOthers() {
+    LongStream.range(0, 40_000).forEach(at -> scan("p" + at, "d" + at % 100, at, 1));
+    var _ = rows.flush();
+    TriggerFilter narrow =
+        filterOf(SILENT.formatted(9).replace("at: t", "at: t, depot: \"d7\""), 0);
+
+    assertThat(survivorsOf(narrow))
+        .isEqualTo(LongStream.range(0, 400).mapToObj(i -> 100 * i + 7).toList());
+    assertThat(batch.work).isLessThan(400 * 10);
+
+    var cursor = new TriggerCursor(rows, narrow, 0);
+    cursor.queueNewRows(0);
+    scan("a", "d8", 40_000, 1);
+    assertThat(cursor.hasNewRows()).isFalse();
+    scan("a", "d7", 40_000, 1);
+    assertThat(cursor.hasNewRows()).isTrue();
+  }
+
+  @Test
+  void symbolsWithOneHashAreUnequal() {
+    List<String> depots = Collisions.of(Symbols::wordOf);
+    scan("a", depots.getFirst(), 10, 1);
+    scan("a", depots.getLast(), 11, 1);
+    scan("b", depots.getLast(), 12, 1);
+    scan("b", depots.getLast(), 13, 1);
+    TriggerFilter moved = filterOf(MOVED.formatted(10), 0);
+    assertThat(survivorsOf(moved)).containsExactly(0L, 1L);
+
+    rows.dropOldestBelow(11);
+    var _ = rows.flush();
+    assertThat(survivorsOf(moved)).as("in a file").containsExactly(0L, 1L);
+  }
+
+  private void scan(String parcel, String depot, long at, long weight) {
+    rows.append(Values.encode(List.of(parcel, depot, at, weight)));
+  }
+
+  private List<Long> survivorsOf(TriggerFilter filter) {
+    var survivors = new TreeSet<Long>();
+    var cursor = new TriggerCursor(rows, filter, 0);
+    cursor.queueNewRows(0);
+    while (cursor.hasRowsThrough(Time.FOR_EVER)) {
+      var _ = cursor.siftNext(batch, Time.FOR_EVER, survivors::add);
+    }
+    return List.copyOf(survivors);
+  }
+
+  private TriggerFilter filterOf(String body, long since) {
+    String program =
+        ".decl found(parcel: symbol, at: time) .output found\nfound(p, t) :- " + body + ".";
+    Stage stage =
+        Compiler.compile(SCHEMA, new Source("p", program), new Layout.Fleet(1))
+            .orElseThrow()
+            .stages()
+            .get(1);
+    List<ArrangedRead> reads = ArrangedReads.of(SCHEMA, stage);
+    var tables = new HashMap<String, ArrangedTable>();
+    reads.forEach(
+        read -> tables.put(read.relation(), new ArrangedTable(SCHEMA, read.spec(), since, rows)));
+    ArrangedRead sifted =
+        reads.stream().filter(read -> !read.triggers().isEmpty()).findFirst().orElseThrow();
+    return new TriggerFilter(sifted, sifted.triggers(), tables);
+  }
+}
