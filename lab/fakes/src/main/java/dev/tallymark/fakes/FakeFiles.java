@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,10 +41,13 @@ public final class FakeFiles {
   private final Map<Name, byte[]> contents = new LinkedHashMap<>();
 
   private final Set<Name> unsynced = new HashSet<>();
+  private final Set<Name> harmed = new HashSet<>();
+  private final Set<Name> missed = new LinkedHashSet<>();
   private final Map<Name, MemorySegment> mapped = new HashMap<>();
   private final Map<String, Holds> holds = new HashMap<>();
   private long capacity = Long.MAX_VALUE;
   private long bytes;
+  private boolean deniesRoom;
   private long minMillis = 1;
   private long maxMillis = 3;
 
@@ -76,6 +80,11 @@ public final class FakeFiles {
     capacity = most;
   }
 
+  /** It says that it has no room. That does not make a write fail. */
+  public void denyRoom(boolean denies) {
+    deniesRoom = denies;
+  }
+
   /** How long a sync, a check or a read takes. */
   public void setMillis(long min, long max) {
     minMillis = min;
@@ -84,6 +93,7 @@ public final class FakeFiles {
 
   /** Changes one byte, also under the eyes of a node that has mapped the file. */
   public void damage(Name name, int offset) {
+    harmed.add(name);
     byte[] changed = requireNonNull(contents.get(name)).clone();
     changed[offset] = (byte) (changed[offset] + 1);
     contents.put(name, changed);
@@ -94,6 +104,16 @@ public final class FakeFiles {
 
   /** Deletes the file behind the node's back. A mapping stays readable, as a real one does. */
   public void lose(Name name) {
+    harmed.add(name);
+    drop(name);
+  }
+
+  /** Those that a node could not map, though nobody had damaged or lost them on purpose. */
+  public List<Name> missedUnharmed() {
+    return missed.stream().filter(name -> !harmed.contains(name)).toList();
+  }
+
+  private void drop(Name name) {
     unsynced.remove(name);
     bytes -= contents.remove(name) instanceof byte[] gone ? gone.length : 0;
   }
@@ -105,7 +125,7 @@ public final class FakeFiles {
   }
 
   void replace(Map<Name, byte[]> others) {
-    names().forEach(this::lose);
+    names().forEach(this::drop);
     others.forEach(this::put);
   }
 
@@ -113,7 +133,7 @@ public final class FakeFiles {
     for (Name name : names()) {
       if (unsynced.contains(name)) {
         byte[] all = requireNonNull(contents.get(name));
-        lose(name);
+        drop(name);
         if (all.length > 0 && random.nextBoolean()) {
           put(name, Arrays.copyOf(all, random.nextInt(all.length)));
         }
@@ -125,13 +145,13 @@ public final class FakeFiles {
   }
 
   private void put(Name name, byte[] all) {
-    lose(name);
+    drop(name);
     contents.put(name, all);
     bytes += all.length;
   }
 
   private void remove(Name name) {
-    lose(name);
+    drop(name);
     if (mapped.remove(name) instanceof MemorySegment segment) {
       segment.fill((byte) 0x5A); // so that whoever still reads it is found out
     }
@@ -181,6 +201,7 @@ public final class FakeFiles {
     @Override
     public MemorySegment map(StoredFile file) {
       if (!mapped.containsKey(nameOf(file)) && !isPresent(nameOf(file))) {
+        missed.add(nameOf(file));
         throw new DamagedFile(file, "is missing, or has the wrong length");
       }
       return mapped
@@ -244,7 +265,7 @@ public final class FakeFiles {
 
     @Override
     public long room() {
-      return Math.max(0, Math.min(freeBytes.getAsLong(), capacity - bytes));
+      return deniesRoom ? 0 : Math.max(0, Math.min(freeBytes.getAsLong(), capacity - bytes));
     }
 
     private void later(Runnable task) {

@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.fakes.FakeFiles;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Envelope;
@@ -7,12 +8,16 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.TwinStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -186,7 +191,23 @@ final class Copies {
     return twins.contains(node) ? List.of(new Twin(shard, node)) : List.of();
   }
 
-  private static boolean isWhole(Machine<Node.AtTally> machine) {
-    return machine.isUp() && !machine.disk().isCorrupt() && machine.node().tally().isWhole();
+  private boolean isWhole(Machine<Node.AtTally> machine) {
+    return machine.isUp()
+        && !machine.disk().isCorrupt()
+        && machine.node().tally().isWhole()
+        && savedFiles(machine).allMatch(machine.disk().files()::isWhole);
+  }
+
+  /** Damage may lie in wait in any of them. */
+  private Stream<FakeFiles.Name> savedFiles(Machine<?> machine) {
+    var names = new ArrayList<>(machine.disk().files().names());
+    for (int number = 0; number < cluster.genesis().fleet().shards().size(); number++) {
+      for (Lane lane : Lane.values()) {
+        var shard = new LaneShard(lane, number);
+        TwinStore.filesOn(machine.disk().durableView(), shard)
+            .forEach(file -> names.add(new FakeFiles.Name(shard.folderName(), file)));
+      }
+    }
+    return names.stream();
   }
 }

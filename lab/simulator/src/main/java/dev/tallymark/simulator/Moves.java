@@ -49,7 +49,8 @@ final class Moves {
   }
 
   static boolean isPiece(Envelope message) {
-    return message.topic() == Topic.COPY && noteIn(message) instanceof Note.Piece;
+    return message.topic() == Topic.COPY
+        && (noteIn(message) instanceof Note.Piece || noteIn(message) instanceof Note.Bytes);
   }
 
   static Note noteIn(Envelope message) {

@@ -59,6 +59,7 @@ public final class Simulation {
   private final Operator operator;
   private final Sharing sharing;
   private final Moves moves;
+  private Map<String, Long> fileCounts = Map.of();
   private final Priorities priorities;
   private final Upgrades upgrades;
   private final SchemaGrowth growth;
@@ -134,6 +135,8 @@ public final class Simulation {
     IntStream.range(0, shape.programs())
         .forEach(i -> addProgram("p" + i, workload::program, i > 0 && dice.percent(40)));
     var losses = new Losses(cluster, depot -> requireNonNull(scanners.get(depot.name())));
+    var fileFaults = new FileFaults(seed, cluster, shape, losses, this::tell);
+    fileCounts = fileFaults.counts();
     var nemesis = new Nemesis(cluster, dice.split(), shape, losses, this::tell);
     IntStream.range(0, shape.newcomers())
         .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i), nemesis));
@@ -161,6 +164,7 @@ public final class Simulation {
 
     tell("healing");
     nemesis.heal();
+    fileFaults.heal();
     drills.healed();
     await("what the operator has begun comes to an end", 3L * shape.millis(), drills::underWay);
     drills.silence().ifPresent(this::demandAnswersDuring);
@@ -168,6 +172,7 @@ public final class Simulation {
     drills.oldMachines().ifPresent(this::putSiteBack);
     recover();
     losses.checkNothingElseWasLost();
+    fileFaults.checkNoOtherFileWasMissed();
     closeAndAwaitProgress();
     tell("closing for ever");
     loseTheLastSeals();
@@ -811,6 +816,7 @@ public final class Simulation {
             .filter(node -> !cluster.genesis().fleet().tallies().contains(node))
             .count());
     seen.putAll(moves.counts());
+    seen.putAll(fileCounts);
     seen.put("tally disks lost in turn while facts expire", cluster.copies().lostInTurn());
     seen.putAll(cluster.expiries().counts());
     seen.put("depots joined", (long) fleet.sites().size() - shape.depots());

@@ -77,9 +77,8 @@ class OutOfRoomTest {
   }
 
   @Test
-  @KnownBug("restarts for want of room")
   void theLastRoomIsKeptForTheDepotThatIsBehind() {
-    files.setCapacity(5 * DISK_BYTES);
+    files.setCapacity(10 * DISK_BYTES);
     fleet.close(1, "d000", "d001");
     fleet.settle();
     fleet.world.network().isolate(ScriptedFleet.site("d001"));

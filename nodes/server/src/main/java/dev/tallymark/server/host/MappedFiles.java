@@ -44,6 +44,12 @@ public final class MappedFiles implements AutoCloseable {
     this.directory = directory;
   }
 
+  /** Whether this file of a store is one of them. No backup has those. */
+  public static boolean owns(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return FileName.isUnsynced(name) || FileName.parse(name).isPresent();
+  }
+
   /** The top folder, which calls back on that thread. */
   public FileStore on(Executor hostThread) {
     return new HostFiles(this, "", hostThread);

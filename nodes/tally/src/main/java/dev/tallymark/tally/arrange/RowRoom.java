@@ -26,6 +26,9 @@ enum RowRoom {
     /** Rows that take less than this many times what is free are not why the disk is full. */
     private static final int LEAST_STORED_RATIO = 4;
 
+    /** What is already on its way from the depots does not shrink with the store. */
+    private static final long LEAST_RESERVE_BYTES = 6 << 20;
+
     /** Even the slowest depot leaves this part of the reserve. */
     private static final int LAST_PART = 8;
 
@@ -35,7 +38,8 @@ enum RowRoom {
     private RowRoom leastLogged = AMPLE;
 
     RowRoom read(long freeBytes, long storedBytes, long reserveBytes) {
-      long reserve = Math.min(reserveBytes, storedBytes / LEAST_STORED_RATIO);
+      long reserve =
+          Math.clamp(storedBytes / LEAST_STORED_RATIO, LEAST_RESERVE_BYTES, reserveBytes);
       RowRoom room;
       if (freeBytes >= 2 * reserve) {
         leastStoredBytes = Long.MAX_VALUE;

@@ -36,7 +36,11 @@ public record LaneShard(Lane lane, int shard) {
   }
 
   public FileStore folderIn(FileStore files) {
-    return files.folder(lane.word() + "-" + shard);
+    return files.folder(folderName());
+  }
+
+  public String folderName() {
+    return lane.word() + "-" + shard;
   }
 
   public Out write(Out out) {

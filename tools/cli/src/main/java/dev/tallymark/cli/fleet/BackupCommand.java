@@ -15,6 +15,7 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Presence;
+import dev.tallymark.server.host.MappedFiles;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.Store;
@@ -121,7 +122,7 @@ public final class BackupCommand extends FleetCommand {
         Path target = copy.resolve(store.relativize(file));
         if (file.toString().endsWith(".sst")) {
           Folders.linkOrCopy(file, target);
-        } else if (Files.isRegularFile(file) && !file.equals(lockFile)) {
+        } else if (Files.isRegularFile(file) && !file.equals(lockFile) && !MappedFiles.owns(file)) {
           Files.copy(file, target);
         }
       }
