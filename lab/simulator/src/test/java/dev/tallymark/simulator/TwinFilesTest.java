@@ -175,6 +175,22 @@ class TwinFilesTest {
   }
 
   @Test
+  void anEmptyTwinGivesNothingUpWhileTheLastCopyIsDamaged() {
+    fleet.wipeAndStart("t1");
+    files("t0").damage(largest("t0"), 0);
+    fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), now, true));
+    fleet.scan("later", "d000", now + 1, "arrive");
+    fleet.close(now + 30 * HOUR, "d000");
+    fleet.world.run(60_000);
+
+    assertThat(fleet.tally("t1").node().suspended(missing)).isEmpty();
+    IntStream.range(1, 256).forEach(_ -> files("t0").damage(largest("t0"), 0));
+    fleet.world.run(60_000);
+    lost.add("later");
+    assertAnsweredBy("t1");
+  }
+
+  @Test
   void aCopyThatHasNoRoomWaitsForIt() {
     fleet.tally("t1").wipe();
     files("t1").setCapacity(files("t0").bytes() - 1);

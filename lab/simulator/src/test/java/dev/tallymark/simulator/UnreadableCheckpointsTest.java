@@ -13,7 +13,6 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import java.io.IOException;
@@ -24,7 +23,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -145,18 +143,7 @@ class UnreadableCheckpointsTest {
   }
 
   private void restoreFrom(String file) throws IOException {
-    try (var zip =
-        new GZIPInputStream(getClass().getResourceAsStream("/store-version-1/" + file))) {
-      var in = new In(zip.readAllBytes());
-      for (int machines = in.index(); machines > 0; machines--) {
-        Machine<?> machine = machine(in.text());
-        var items = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
-        for (int left = in.index(); left > 0; left--) {
-          items.put(in.bytes(), in.bytes());
-        }
-        machine.restore(new FakeDisk.Copy(items));
-      }
-    }
+    StoredDisks.putInto(fleet.world, "/store-version-1/" + file);
   }
 
   private void restartTalliesWith(Function<String, FakeDisk.Copy> disks) {

@@ -54,6 +54,9 @@ final class Berth {
   private static final long LOOK_MILLIS = 1_000;
   private static final int LOOKS_A_WARNING = 30;
 
+  /** Under steady deploys a twin may be good for only one part of each second, so looks drift. */
+  private static final long MOVING_MILLIS = 900;
+
   /** A copy that had no room is tried again after this time, or once the disk has so much more. */
   private static final long NO_ROOM_MILLIS = 120_000;
 
@@ -158,6 +161,8 @@ final class Berth {
 
   void receive(String from, Note note) {
     switch (note) {
+      // Like a node that is down, it cannot be copied, and yet may have the last copy.
+      case Note.Ask _ when store.isDamaged() -> {}
       case Note.Ask(long name) ->
           new Note.Offer(
                   name,
@@ -229,7 +234,8 @@ final class Berth {
     wasGood = isGood();
     greet();
     if (placed || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
-      look.within((placed && twin == null) || isUnsettled() ? EAGER_MILLIS : LOOK_MILLIS);
+      long usual = twins().size() > 2 ? MOVING_MILLIS : LOOK_MILLIS;
+      look.within((placed && twin == null) || isUnsettled() ? EAGER_MILLIS : usual);
     }
   }
 
@@ -237,6 +243,9 @@ final class Berth {
     store.files().scrubIfDue();
     if (twin != null && (store.isDamaged() || store.files().hasDamageIn(twin.filesInUse()))) {
       stopForDamage();
+    }
+    if (!placed && store.isDamaged() && irreplaceable().isEmpty()) {
+      store.erase();
     }
     // An empty berth keeps its files, since the next copy may have the same ones.
     if (!placed || twin != null || fetch != null) {

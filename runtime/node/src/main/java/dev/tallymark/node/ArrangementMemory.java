@@ -21,8 +21,9 @@ public final class ArrangementMemory {
   private final AtomicLong storedBytes = new AtomicLong();
   private final @Nullable ArrangementMemory higher;
 
-  public ArrangementMemory(long limitBytes) {
-    this(limitBytes, () -> limitBytes, null);
+  /** With no limit but the one on buffers. */
+  public ArrangementMemory(long budgetBytes) {
+    this(Long.MAX_VALUE, () -> budgetBytes, null);
   }
 
   ArrangementMemory(

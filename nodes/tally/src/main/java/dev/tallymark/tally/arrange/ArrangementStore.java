@@ -155,7 +155,7 @@ final class ArrangementStore {
 
   /** Whether its arrangements are too many for the heap even after {@link #makeRoom}. */
   boolean isOutOfMemory() {
-    return accountedBytes > memory.limitBytes();
+    return !live.isEmpty() && accountedBytes >= memory.limitBytes();
   }
 
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
