@@ -336,6 +336,11 @@ final class Evaluation implements InputOwner {
     return backlog + ballast;
   }
 
+  /** About how many of those its engines have yet to look at. */
+  long queuedTuples() {
+    return Math.min(backlog(), queuedBytes() / BYTES_A_TUPLE);
+  }
+
   Leash leash() {
     return leash;
   }
@@ -380,12 +385,16 @@ final class Evaluation implements InputOwner {
     return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
   }
 
-  void weigh() {
+  private long queuedBytes() {
     long queued = 0;
     for (TallyStage stage : stages.values()) {
       queued += stage.engine().queuedBytes();
     }
-    long excused = leash.queue(queued);
+    return queued;
+  }
+
+  void weigh() {
+    long excused = leash.queue(queuedBytes());
     weighedBytes = ownBytes();
     leash.weigh(Math.max(0, weighedBytes - excused), () -> unpagedBytes() - excused);
   }

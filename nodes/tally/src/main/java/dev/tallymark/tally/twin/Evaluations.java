@@ -70,6 +70,9 @@ final class Evaluations {
   /** Asking a resting program what it waits for takes a microsecond or two. */
   private static final int QUESTIONS_A_TASK = 128;
 
+  /** For so long after the last depot's close, the later stages may still be passing it on. */
+  private static final long URGENT_MILLIS = 100;
+
   private record Slice(Evaluation evaluation, long work) {}
 
   private final Function<Deployment, Planned> plans;
@@ -108,7 +111,9 @@ final class Evaluations {
   private final BooleanSupplier closesByClock;
   private final Runnable again;
   private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
-  private Present present = new Present(List.of());
+  private Present present = Present.of(List.of());
+  private long urgentUntil = Long.MIN_VALUE;
+  private boolean hasUrgentCut;
   private long version;
   private boolean changed = true;
 
@@ -242,6 +247,16 @@ final class Evaluations {
     }
   }
 
+  /** Whether live answers are likely to be waiting for these cuts. */
+  boolean areUrgent(Mostly<StageCuts> newer) {
+    return clock.steadyMillis() < urgentUntil || !Present.of(newer.values()).equals(present);
+  }
+
+  /** Whether the live programs have finished an urgent cut, which has yet to be stated. */
+  boolean haveUrgentNews() {
+    return hasUrgentCut && !awake.hasQuick();
+  }
+
   /** Each stage has now been given all the tuples that follow from its cut. */
   void sealed(Mostly<StageCuts> newer) {
     arrangements.poll();
@@ -257,7 +272,10 @@ final class Evaluations {
           }
         });
     inputs = newer;
-    present = new Present(newer.values());
+    Present before = present;
+    present = Present.of(newer.values());
+    urgentUntil = present.equals(before) ? urgentUntil : clock.steadyMillis() + URGENT_MILLIS;
+    hasUrgentCut |= clock.steadyMillis() < urgentUntil;
     uncut.clear();
   }
 
@@ -362,6 +380,11 @@ final class Evaluations {
     return running.get(program) instanceof Evaluation one && one.workSinceRest() > BUSY_WORK;
   }
 
+  /** Whether it is working through history, which may take any time without a rest. */
+  boolean isCatchingUp(long program) {
+    return awake.isCatchingUp(program);
+  }
+
   boolean strains(long program) {
     return running.get(program) instanceof Evaluation one && one.leash().strains();
   }
@@ -375,6 +398,7 @@ final class Evaluations {
       return false;
     }
     changed = false;
+    hasUrgentCut &= awake.hasQuick();
     workSinceStated = 0;
     return true;
   }

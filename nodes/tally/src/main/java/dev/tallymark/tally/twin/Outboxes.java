@@ -42,7 +42,7 @@ final class Outboxes {
   private byte[] finished = new byte[0];
   private byte[] report = new byte[0];
   private boolean owesShards;
-  private long shardsDue = Long.MIN_VALUE;
+  private final Spacing wordings = new Spacing();
 
   /** {@code saved} has the lengths that {@link #write} wrote, if there was a checkpoint. */
   Outboxes(Host host, FurthestPoints points, LaneShard place, int shards, Optional<In> saved) {
@@ -115,14 +115,14 @@ final class Outboxes {
   }
 
   /** Words what the shards have yet to hear, or else says when to try again. */
-  OptionalLong wordToShards(Statements statements, long now) {
-    if (owesShards && now >= shardsDue) {
+  OptionalLong wordToShards(Statements statements, boolean isUrgent, long now) {
+    if (owesShards && now >= wordings.due(isUrgent)) {
       owesShards = false;
       finished = statements.toShards();
       long bytes = (long) finished.length * TWINS_A_SHARD * toShards.size();
-      shardsDue = now + Math.min(bytes / STATED_BYTES_A_MILLI, LONGEST_REST_MILLIS);
+      wordings.done(now, Math.min(bytes / STATED_BYTES_A_MILLI, LONGEST_REST_MILLIS));
     }
-    return owesShards ? OptionalLong.of(shardsDue) : OptionalLong.empty();
+    return owesShards ? OptionalLong.of(wordings.due(false)) : OptionalLong.empty();
   }
 
   /** Seals what is in them. */

@@ -2,43 +2,55 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.StageCuts;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How far each stream is closed for the programs that are furthest ahead. It tells live programs
- * from those that work through history, with no regard to the time of day.
+ * How far every depot has closed each stream, for the programs that are furthest ahead. It tells
+ * live programs from those that work through history, with no regard to the time of day. Most live
+ * answers wait for it to move.
+ *
+ * @param byStage from stage 1 on, a close for each stream
  */
-final class Present {
+record Present(List<LongList> byStage) {
   /** The seals of live programs do not all come at once. */
   private static final long LIVE_MILLIS = 60_000;
 
-  private long[] closes = {};
-
-  Present(List<StageCuts> ofPrograms) {
+  static Present of(List<StageCuts> ofPrograms) {
+    var byStage = new ArrayList<LongList>();
     for (StageCuts cuts : ofPrograms) {
-      if (cuts.at(1) instanceof Cut cut) {
-        int known = closes.length;
-        closes = known < cut.streams() ? Arrays.copyOf(closes, cut.streams()) : closes;
-        for (int stream = 0; stream < cut.streams(); stream++) {
-          closes[stream] =
-              Math.max(stream < known ? closes[stream] : Time.NEVER, cut.through(stream));
+      for (int stage = 1; cuts.at(stage) instanceof Cut cut; stage++) {
+        if (byStage.size() < stage) {
+          byStage.add(new LongArrayList());
         }
+        raise(byStage.get(stage - 1), cut);
       }
     }
+    return new Present(byStage);
   }
 
   /** Whether a program that has finished those cuts has history to work through. */
   boolean isFarAheadOf(StageCuts finished) {
-    if (finished.at(1) instanceof Cut cut) {
-      for (int stream = 0; stream < closes.length; stream++) {
-        if (Saturating.add(cut.through(stream), LIVE_MILLIS) < closes[stream]) {
+    for (int stage = 1; stage <= byStage.size() && finished.at(stage) instanceof Cut cut; stage++) {
+      LongList closes = byStage.get(stage - 1);
+      for (int stream = 0; stream < closes.size(); stream++) {
+        if (Saturating.add(cut.through(stream), LIVE_MILLIS) < closes.getLong(stream)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private static void raise(LongList closes, Cut cut) {
+    for (int stream = 0; stream < cut.streams(); stream++) {
+      if (stream == closes.size()) {
+        closes.add(cut.through(stream));
+      }
+      closes.set(stream, Math.max(closes.getLong(stream), cut.through(stream)));
+    }
   }
 }

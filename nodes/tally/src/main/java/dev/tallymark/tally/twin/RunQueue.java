@@ -149,6 +149,10 @@ final class RunQueue {
     return !quick.isEmpty();
   }
 
+  boolean isCatchingUp(long program) {
+    return entries.get(program) instanceof Entry entry && entry.round == catchingUp;
+  }
+
   Stream<Long> all() {
     return entries.keySet().longStream().boxed();
   }

@@ -105,6 +105,8 @@ public final class Twin {
   private final Neighbours neighbours;
   private final Statements statements;
   private final EstablishedPrograms established = new EstablishedPrograms();
+  private final Spacing showings = new Spacing();
+  private final Spacing statings = new Spacing();
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
@@ -138,7 +140,7 @@ public final class Twin {
 
   private boolean sealsMoved = true;
   private long cutDue;
-  private long statementDue;
+  private long earliestCut;
   private long beats;
   private boolean caughtUp;
   private int beatsBehind;
@@ -508,16 +510,7 @@ public final class Twin {
     boolean admitted = intake.admit();
     boolean wasAtRest = evaluations.areAtRest();
     if (sealsMoved && now() >= cutDue) {
-      sealsMoved = false;
-      long start = now();
-      frontier
-          .remarks()
-          .suspended()
-          .forEach(one -> evaluations.suspend(one.program(), one.reason()));
-      evaluations.sealed(neighbours.inputs(frontier.cuts().current()));
-      notary.retry();
-      frontier.cuts().took(now() - start);
-      cutDue = now() + Math.max(CUT_MILLIS, restAfterCut(now() - start - 1));
+      makeCuts();
     }
     boolean more =
         evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), this::awaitsDisclosure);
@@ -553,6 +546,23 @@ public final class Twin {
     } else if (!atRest || sealsMoved) {
       turn.by(atRest ? cutDue : now());
     }
+  }
+
+  /** Showing cuts to thousands of programs is dearer than making them, so not all are shown. */
+  private void makeCuts() {
+    long start = now();
+    frontier.remarks().suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
+    var inputs = neighbours.inputs(frontier.cuts().current());
+    long made = now();
+    if (made >= showings.due(evaluations.areUrgent(inputs))) {
+      sealsMoved = false;
+      evaluations.sealed(inputs);
+      notary.retry();
+      frontier.cuts().took(now() - start);
+      showings.done(now(), Math.max(0, restAfterCut(now() - made - 1)));
+    }
+    earliestCut = now() + Math.max(CUT_MILLIS, restAfterCut(made - start - 1));
+    cutDue = sealsMoved ? Math.max(earliestCut, showings.due(false)) : earliestCut;
   }
 
   /** Only a program at rest can be saved, so one that is stuck goes on for a checkpoint (I6). */
@@ -603,12 +613,14 @@ public final class Twin {
       noteIfWhole();
     }
 
+    boolean isUrgent = evaluations.haveUrgentNews();
+    long statementDue = statings.due(isUrgent);
     if (catchesUp || (now() >= statementDue && evaluations.haveChanged(busy))) {
       restate();
     } else if (now() < statementDue) {
       turn.by(statementDue);
     }
-    outboxes.wordToShards(statements, now()).ifPresent(turn::by);
+    outboxes.wordToShards(statements, isUrgent, now()).ifPresent(turn::by);
     outboxes.state();
   }
 
@@ -631,7 +643,7 @@ public final class Twin {
 
   private void restate() {
     statements.finish(evaluations.finished());
-    statementDue = now() + statements.restMillis();
+    statings.done(now(), statements.restMillis());
     outboxes.word(
         statements.toAnswers(
             evaluations.version(),
@@ -736,6 +748,7 @@ public final class Twin {
 
   private void moved() {
     sealsMoved = true;
+    cutDue = earliestCut;
     turn.by(cutDue);
   }
 

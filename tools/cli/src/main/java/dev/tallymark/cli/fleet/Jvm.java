@@ -108,7 +108,11 @@ public final class Jvm {
 
   /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */
   public static List<String> busy(String heap) {
-    int collectors = Math.min(4, Runtime.getRuntime().availableProcessors());
+    return busy(heap, 4);
+  }
+
+  private static List<String> busy(String heap, int mostCollectors) {
+    int collectors = Math.min(mostCollectors, Runtime.getRuntime().availableProcessors());
     return join(
         List.of(
             "-XX:+UseG1GC",
@@ -118,8 +122,9 @@ public final class Jvm {
         heap);
   }
 
+  /** A pause stops all its workers, so it has more collectors. */
   static List<String> tally(String heap) {
-    return withHugePages(busy(heap));
+    return withHugePages(busy(heap, 8));
   }
 
   /**
