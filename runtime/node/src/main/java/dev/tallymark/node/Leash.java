@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Quotas;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,10 @@ public final class Leash {
 
   private static final Logger LOG = LoggerFactory.getLogger(Leash.class);
 
-  /** Well under a millisecond, which is how long one program can keep another waiting. */
+  /** Under a millisecond, or several if the steps search cold files. */
   private static final long SLICE = 8_000;
+
+  private static final int PARTS_OF_A_SLICE = 16;
 
   private static final int BYTES_PER_INPUT = 128;
   private static final long WORK_PER_INPUT = 50_000;
@@ -203,6 +206,22 @@ public final class Leash {
   public boolean run(Engine engine) {
     stir();
     return charge(engine, () -> engine.run(SLICE));
+  }
+
+  /** The same, but the slice ends early once {@code mustYield} says so. */
+  public boolean run(Engine engine, BooleanSupplier mustYield) {
+    stir();
+    return charge(
+        engine,
+        () -> {
+          long until = engine.work() + SLICE;
+          for (int part = 1; !engine.run(Math.ceilDiv(SLICE, PARTS_OF_A_SLICE)); part++) {
+            if (part == PARTS_OF_A_SLICE || engine.work() >= until || mustYield.getAsBoolean()) {
+              return false;
+            }
+          }
+          return true;
+        });
   }
 
   /**

@@ -1,12 +1,16 @@
 package dev.tallymark.bench.eval;
 
+import static java.util.stream.Gatherers.windowFixed;
+
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.Workers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,6 +31,7 @@ public final class CoreCosts {
   private static final int DEPOTS = 12;
   private static final int SHARDS = 2;
   private static final long FACTS_PER_CLOSE = 2_778;
+  private static final int DEPLOYS_PER_SECOND = 30;
   private static final int CLOSES = 20;
   private static final int PATIENCE_SECONDS = 600;
 
@@ -71,8 +76,16 @@ public final class CoreCosts {
     live.run();
     measureWaits("live", running, live);
     List<Source> more = sources.subList(0, Math.ceilDiv(sources.size(), 10));
-    var further = new ProgressWaits(fleet, fleet.deploy(more, START));
-    measureWaits("both", running, () -> closeUntilLive(further, step));
+    measureWaits("both", running, () -> deployGradually(more, step));
+  }
+
+  private void deployGradually(List<Source> sources, long step) {
+    var deployed = new ArrayList<Deployment>();
+    for (List<Source> some : sources.stream().gather(windowFixed(DEPLOYS_PER_SECOND)).toList()) {
+      deployed.addAll(fleet.deploy(some, START));
+      fleet.closeAfter(step);
+    }
+    closeUntilLive(new ProgressWaits(fleet, deployed), step);
   }
 
   private void closeUntilLive(ProgressWaits programs, long step) {

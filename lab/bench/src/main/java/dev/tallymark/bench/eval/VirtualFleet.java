@@ -111,7 +111,11 @@ final class VirtualFleet {
     long version = catalog.fleet().version();
     IntStream.range(0, sources.size())
         .parallel()
-        .mapToObj(i -> new Source("p" + (before + i), sources.get(i).text()))
+        .mapToObj(
+            i ->
+                new Source(
+                    sources.get(i).name().replace(".dl", "") + "_" + (before + i),
+                    sources.get(i).text()))
         .map(source -> planned(source, start, LocalWork.ON_SHARDS))
         .toList()
         .forEach(catalog::apply);

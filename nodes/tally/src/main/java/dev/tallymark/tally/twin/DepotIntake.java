@@ -152,7 +152,11 @@ final class DepotIntake {
     if (idle || ++turns % TURNS_A_CATCH_UP == 0 || waited >= TURNS_A_CATCH_UP * ROUND_MILLIS) {
       // Messages are handled between turns, so a flooded twin has few turns, and they must do more.
       // Programs that are busy for long get no more time than the rows that others wait for.
-      boolean onlyBusy = blocked.isEmpty() && evaluations.awake().allMatch(id -> evaluations.isCatchingUp(id) || evaluations.isBusy(id));
+      boolean onlyBusy =
+          blocked.isEmpty()
+              && evaluations
+                  .awake()
+                  .allMatch(id -> evaluations.isCatchingUp(id) || evaluations.isBusy(id));
       long millisARound =
           ROUND_MILLIS * (onlyBusy && !evaluations.areAtRest() ? 1 : TURNS_A_CATCH_UP);
       long rounds = Math.min(1 + waited / millisARound, MOST_ROUNDS);
@@ -272,7 +276,8 @@ final class DepotIntake {
       long program = evaluation.program().id();
       if (isLive(program)) {
         // The live depots must not wait until a program has rested from its history.
-        backlog += evaluations.isCatchingUp(program) ? evaluation.queuedTuples() : evaluation.backlog();
+        backlog +=
+            evaluations.isCatchingUp(program) ? evaluation.queuedTuples() : evaluation.backlog();
       }
     }
   }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * One program on one twin: an engine for each of the plan's stages after the depots'. One worker at
@@ -263,7 +264,7 @@ final class Evaluation implements InputOwner {
 
   /** Works for a while, and says whether it has come to rest with these cuts finished. */
   @SuppressWarnings("ReferenceEquality") // A new cut is a new object.
-  boolean work(StageCuts cuts, int worker) {
+  boolean work(StageCuts cuts, int worker, BooleanSupplier mustYield) {
     boolean done = true;
     for (var entry : stages.entrySet()) {
       TallyStage stage = entry.getValue();
@@ -271,7 +272,7 @@ final class Evaluation implements InputOwner {
         arranged.useBatch(arrangements.batchOf(worker));
       }
       Cut before = stage.finished();
-      done &= stage.work(leash, cuts.at(entry.getKey()));
+      done &= stage.work(leash, cuts.at(entry.getKey()), mustYield);
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || leash.work() >= weighAt) {

@@ -145,7 +145,10 @@ final class Evaluations {
     workers = arrangements.workers();
     awake =
         new RunQueue(
-            workers, id -> requireNonNull(running.get(id)).program().author(), this::isBusy);
+            workers,
+            clock::steadyMillis,
+            id -> requireNonNull(running.get(id)).program().author(),
+            this::isBusy);
     slices = Stream.<List<Slice>>generate(ArrayList::new).limit(workers.count()).toList();
   }
 
@@ -569,7 +572,8 @@ final class Evaluations {
   private long slice(long program, int worker) {
     Evaluation evaluation = requireNonNull(running.get(program));
     long before = evaluation.leash().work();
-    if (evaluation.work(inputOf(program), worker) || evaluation.leash().stopped().isPresent()) {
+    if (evaluation.work(inputOf(program), worker, awake::isTurnOver)
+        || evaluation.leash().stopped().isPresent()) {
       awake.remove(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {
       awake.slowDown(

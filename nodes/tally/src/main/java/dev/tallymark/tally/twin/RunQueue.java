@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,13 @@ final class RunQueue {
   /** A turn is short, so that what the first programs derive leaves while the others still wait. */
   private static final long QUICK_WORK_A_TURN = 24_000;
 
-  /** Workers idle between turns. So one is this much longer if no quick program waits for it. */
-  private static final int UNHURRIED_TURNS = 3;
+  /** The time of a step varies fiftyfold, so the clock ends most long turns. */
+  private static final long QUICK_MILLIS_A_TURN = 3;
+
+  /** Workers idle between turns. So a turn is longer if no quick program waits for its end. */
+  private static final long UNHURRIED_WORK_A_TURN = 6 * QUICK_WORK_A_TURN;
+
+  private static final long UNHURRIED_MILLIS_A_TURN = 6;
 
   private static final int QUICK_WORK_PER_SLOW = 12;
   private static final long WORK_AN_AUTHOR = 8_000;
@@ -70,6 +76,7 @@ final class RunQueue {
 
   private final Workers workers;
   private final LongFunction<String> authorOf;
+  private final LongSupplier steadyMillis;
   private final LongPredicate isBusy;
 
   /** It does not change during a turn. */
@@ -80,14 +87,20 @@ final class RunQueue {
   private final Round slow = new Round();
   private boolean isSlowNext;
   private boolean hadWorkLeft;
+  private volatile long turnEndsAt;
 
   RunQueue(LongFunction<String> authorOf) {
-    this(Workers.ALONE, authorOf, _ -> false);
+    this(Workers.ALONE, () -> 0, authorOf, _ -> false);
   }
 
   /** {@code isBusy} tells those that have done more since their last rest than a close needs. */
-  RunQueue(Workers workers, LongFunction<String> authorOf, LongPredicate isBusy) {
+  RunQueue(
+      Workers workers,
+      LongSupplier steadyMillis,
+      LongFunction<String> authorOf,
+      LongPredicate isBusy) {
     this.workers = workers;
+    this.steadyMillis = steadyMillis;
     this.isBusy = isBusy;
     this.authorOf = authorOf;
   }
@@ -166,6 +179,11 @@ final class RunQueue {
     return hadWorkLeft;
   }
 
+  /** A slice should end soon after this says so, since the other workers then wait for it. */
+  boolean isTurnOver() {
+    return steadyMillis.getAsLong() >= turnEndsAt;
+  }
+
   /** Some programs of one author, in the hands of one worker. */
   private static final class Stint {
     final Round round;
@@ -188,8 +206,6 @@ final class RunQueue {
     /** Those that have been removed, or may not run. */
     private final List<Entry> setAside = new ArrayList<>();
 
-    private volatile boolean isOver;
-
     Turn(LongPredicate mayRun, Slice slice) {
       this.mayRun = mayRun;
       this.slice = slice;
@@ -203,7 +219,10 @@ final class RunQueue {
       while (first.size() < wanted && take() instanceof Stint stint) {
         first.add(stint);
       }
-      long share = QUICK_WORK_A_TURN * (isHurried || first.size() == 1 ? 1 : UNHURRIED_TURNS);
+      isHurried |= first.size() == 1;
+      long share = isHurried ? QUICK_WORK_A_TURN : UNHURRIED_WORK_A_TURN;
+      turnEndsAt =
+          steadyMillis.getAsLong() + (isHurried ? QUICK_MILLIS_A_TURN : UNHURRIED_MILLIS_A_TURN);
       workers.run(first.size(), (task, worker) -> work(first.get(task), share, worker));
       for (Entry entry : setAside) {
         entry.isOut = false;
@@ -232,10 +251,10 @@ final class RunQueue {
           (runs && !entry.isRemoved ? again : aside).add(entry);
         } while (stint.visited < stint.entries.size()
             && stint.work < Math.min(left, WORK_AN_AUTHOR)
-            && !isOver);
+            && !isTurnOver());
         left -= stint.work;
         if (left <= 0) {
-          isOver = true;
+          turnEndsAt = Long.MIN_VALUE;
         }
       }
     }
@@ -255,7 +274,7 @@ final class RunQueue {
       again.clear();
       aside.clear();
       charge(done);
-      return isOver ? null : take();
+      return isTurnOver() ? null : take();
     }
   }
 

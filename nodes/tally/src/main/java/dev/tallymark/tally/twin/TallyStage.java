@@ -5,6 +5,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stage of one program on one twin. */
@@ -64,7 +65,7 @@ final class TallyStage {
    * Works for a while, and says whether it has come to rest under the cut. The engine is given one
    * at a time, so a busy one skips those that were overtaken meanwhile.
    */
-  boolean work(Leash leash, @Nullable Cut cut) {
+  boolean work(Leash leash, @Nullable Cut cut, BooleanSupplier mustYield) {
     Cut before = last();
     if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
@@ -73,7 +74,7 @@ final class TallyStage {
       passed.begin(from, handed.horizon());
       engine.advance(handed);
     }
-    boolean done = leash.run(engine);
+    boolean done = leash.run(engine, mustYield);
     finished = last() == before ? finished : last() == handed ? given : last();
     return done && (cut == null || (cut == given && !hasTicksLeft(cut)));
   }

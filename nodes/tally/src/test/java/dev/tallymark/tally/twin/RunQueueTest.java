@@ -19,6 +19,7 @@ class RunQueueTest {
   private static final long BOBS = 1_000;
 
   private final Set<Long> busy = new HashSet<>();
+  private long now;
   private RunQueue queue = queueOn(Workers.ALONE);
   private final Map<Long, Integer> slices = new ConcurrentHashMap<>();
 
@@ -82,6 +83,15 @@ class RunQueueTest {
   }
 
   @Test
+  void theClockEndsATurnOfSlowSteps() {
+    queue.add(1);
+
+    queue.turn(_ -> true, (_, _) -> ++now);
+
+    assertThat(now).isEqualTo(3);
+  }
+
+  @Test
   void onRealThreadsEachProgramGetsAllItsSlicesAndNeverTwoAtOnce() {
     int programs = 300;
     int[] given = new int[programs];
@@ -109,7 +119,8 @@ class RunQueueTest {
   }
 
   private RunQueue queueOn(Workers workers) {
-    return new RunQueue(workers, program -> program == BOBS ? "bob" : "ann", busy::contains);
+    return new RunQueue(
+        workers, () -> now, program -> program == BOBS ? "bob" : "ann", busy::contains);
   }
 
   private void turns(int count) {
