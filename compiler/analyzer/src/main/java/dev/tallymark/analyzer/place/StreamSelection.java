@@ -1,5 +1,8 @@
 package dev.tallymark.analyzer.place;
 
+import java.util.Set;
+import dev.tallymark.language.core.Functor;
+import java.util.stream.Stream;
 import dev.tallymark.analyzer.blind.TokenUses;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
@@ -40,7 +43,9 @@ import java.util.stream.IntStream;
 record StreamSelection(
     Relation stream, int streamNumber, List<Term> head, Atom fact, List<Literal> rest) {
 
-  static Optional<StreamSelection> of(
+  private static final Set<Functor> SHIFTS = Set.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET, Functor.WRAPPING, Functor.WAIT_TIME);
+
+static Optional<StreamSelection> of(
       String relation, List<Step> atDepots, Feeds feeds, Namespace names) {
     Atom atom = names.whole(relation);
     List<Term> head = atom.arguments();
@@ -100,7 +105,7 @@ record StreamSelection(
                     && (test.operator() == Operator.NOT_EQUAL
                         || guardOf(test).isPresent()
                         || isDefinition(test)
-                        || startsTheClock(test)));
+                        || boundsTheClock(test)));
   }
 
   /**
@@ -292,12 +297,17 @@ record StreamSelection(
         : Optional.empty();
   }
 
-  /** True of the lower bound that a start puts on the clock. */
-  private boolean startsTheClock(Comparison test) {
-    return test.operator() == Operator.GREATER_OR_EQUAL
-        && test.left().equals(fact.arguments().get(stream.indexOf(Column.Role.CLOCK)))
-        && isExactConstant(test.right());
-  }
+  /** True of the bounds that a start, an end or a version's stretch puts on the clock. */
+private boolean boundsTheClock(Comparison test) {
+return test.operator() != Operator.EQUAL
+ && Variables.of(test).equals(Set.of(fact.arguments().get(stream.indexOf(Column.Role.CLOCK))))
+ && Stream.of(test.left(), test.right()).allMatch(StreamSelection::onlyShifts);
+}
+
+private static boolean onlyShifts(Term term) {
+return !(term instanceof Term.Call call)
+ || (SHIFTS.contains(call.functor()) && call.arguments().stream().allMatch(StreamSelection::onlyShifts));
+}
 
   private boolean isDefinition(Comparison test) {
     return test.operator() == Operator.EQUAL

@@ -55,15 +55,14 @@ import org.jspecify.annotations.Nullable;
  * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start] [shards]}. {@code PROGRAMS} is
  * {@code missing}, for copies with different bounds; {@code variants}, for it and the twenty other
  * ways to write it, or {@code variants:PATTERN} for some of them; or a pattern for the names of
- * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}. With {@code
+ * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}; or {@code FOLDER:PATTERN}, for the files {@code NAME_SHAPE.dl} there whose shapes match. With {@code
  * hot}, one parcel has a tenth of the scans. With {@code start}, programs start where the last
  * sixth of the hours does, so that what comes before is their backfill. With {@code shards}, the
  * work of single depots is planned on the shards.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
  * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours,
- * apart from those marked "before". They run from decoding messages to deriving answers. What a
- * depot's stateful parts would send is left out, as are flows, outboxes and the disk.
+ * apart from those marked "before". They run from decoding messages to deriving answers. Flows, outboxes and the disk are left out. One engine stands for a program's engines at all depots, and is counted with the program.
  */
 public final class SharingCosts {
   private static final long FACTS_PER_CLOSE = 10_000;
@@ -153,12 +152,12 @@ public final class SharingCosts {
       traffic.until(time, upload -> uploaded.addAll(upload.facts()));
       facts += uploaded.size();
       byte[] body = depots.of(uploaded, arrangements.intake().order("").arrangements(), time);
-      turn(body, Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
+      turn(depots, body, Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
     }
     report(facts);
   }
 
-  private void turn(byte[] body, Cut cut) {
+  private void turn(Extracted depots, byte[] body, Cut cut) {
     long start = cpuNanos();
     List<Item> items = Item.readAll(body);
     RowIntake intake = arrangements.intake();
@@ -175,7 +174,8 @@ public final class SharingCosts {
     intake.sealed("", DepotClaim.ofBackfill(new Coverage(reach, new TreeMap<>()), true), 0);
     intake.restrict(new Mostly<>(cut), new Mostly<>(cut));
     sharedNanos += cpuNanos() - start;
-    tenants.forEach(tenant -> tenant.work(cut));
+    tenants.forEach(tenant -> tenant.workAtDepots(depots, cut));
+tenants.forEach(tenant -> tenant.work(cut));
     start = cpuNanos();
     arrangements.review();
     while (arrangements.dropSome()) {}
@@ -222,7 +222,17 @@ public final class SharingCosts {
       return Stream.iterate(0, i -> i + 1)
           .map(i -> new Source(which, missing.replace("t + 24h", "t + 24h - " + i * 10 + "m")));
     }
-    if (which.startsWith("variants")) {
+    if (which.contains(":") && !which.startsWith("variants")) {
+String[] parts = which.split(":", 2);
+var found = new ArrayList<Source>();
+try (Stream<Path> files = Files.list(Path.of(parts[0]))) {
+for (Path file : files.sorted().toList()) {
+String shape = file.getFileName().toString().replaceAll("^[^_]*_|\\.dl$", "");
+found.add(new Source(shape, Files.readString(file)));
+}}
+return found.stream().filter(source -> source.name().matches(parts[1]));
+}
+if (which.startsWith("variants")) {
       String names = which.equals("variants") ? ".*" : which.substring("variants:".length());
       return Stream.concat(
           Stream.of(new Source("missing", missing)),

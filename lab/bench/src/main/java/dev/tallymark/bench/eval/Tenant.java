@@ -24,7 +24,8 @@ final class Tenant implements InputOwner {
   long answers;
   long nanos;
   long earlierNanos;
-  private final Planned planned;
+  private long depotBytes;
+private final Planned planned;
   private final List<Engine> engines = new ArrayList<>();
 
   Tenant(String shape, Planned planned, Arrangements arrangements, ExtractRouter extracts)
@@ -53,7 +54,15 @@ final class Tenant implements InputOwner {
     nanos += SharingCosts.cpuNanos() - start;
   }
 
-  void startMeasuring() {
+  /** Runs what it keeps at the depots, if anything. */
+void workAtDepots(Extracted depots, Cut cut) {
+if (planned.outline().remainder().isPresent()) {
+long start = SharingCosts.cpuNanos();
+depotBytes = depots.runRemainder(planned, cut, this::pass);
+nanos += SharingCosts.cpuNanos() - start;
+}}
+
+void startMeasuring() {
     earlierNanos += nanos;
     nanos = 0;
     handed = 0;
@@ -62,7 +71,7 @@ final class Tenant implements InputOwner {
 
   /** Without its share of the arrangements. */
   long bytes() {
-    return engines.stream().mapToLong(Engine::stateBytes).sum();
+    return depotBytes + engines.stream().mapToLong(Engine::stateBytes).sum();
   }
 
   private void pass(Send send, Tuple tuple) {
