@@ -65,7 +65,7 @@ public final class Planner {
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
             && layout instanceof Layout.Fleet(int shards, LocalWork asked)
-            && asked == LocalWork.ON_SHARDS
+            && asked.offloads()
         ? plan(analysis, new Layout.Fleet(shards), isAccepted)
         : plan;
   }
@@ -100,7 +100,7 @@ public final class Planner {
     Draft linear = LinearizeClosures.apply(monotone, names);
     Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);
     Draft searched =
-        AnyInsertBefore.apply(LatestBefore.apply(demanded, analysis.needs(), names), names);
+        AnyInsertBefore.apply(LatestBefore.apply(demanded, analysis.needs(), layout, names), names);
     var steps = new ArrayList<>(SplitAtPoints.apply(searched, analysis.needs(), names));
     var answers = new ArrayList<String>();
     for (String output : program.outputs()) {

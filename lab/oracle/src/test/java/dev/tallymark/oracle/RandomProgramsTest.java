@@ -66,6 +66,27 @@ class RandomProgramsTest {
   }
 
   @Test
+  void withAllThatCanBeReadFromArrangements() {
+    Campaign.run(
+        300,
+        seed ->
+            seed % 3 == 0
+                ? RandomCases.around(
+                    Variants.member(
+                        Variants.BY_KEYS.get(Math.floorMod(seed / 3, Variants.BY_KEYS.size())),
+                        6,
+                        new SplittableRandom(seed)),
+                    seed)
+                : RandomCases.of(seed),
+        seed -> {
+          var random = new SplittableRandom(seed);
+          return new Layout.Fleet(
+              1 + random.nextInt(3),
+              random.nextBoolean() ? LocalWork.ON_SHARDS : LocalWork.ALL_ON_SHARDS);
+        });
+  }
+
+  @Test
   void whereANegationIsWrittenIndirectly() {
     Campaign.run(
         500,

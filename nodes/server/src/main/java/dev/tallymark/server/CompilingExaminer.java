@@ -26,7 +26,9 @@ import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.Estimator;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.estimate.Footprint;
+import dev.tallymark.node.estimate.LocalWorkChoice;
 import dev.tallymark.node.estimate.Reservations;
+import dev.tallymark.node.estimate.StoredRows;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -34,6 +36,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramRangeEnds;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,6 +44,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -89,6 +93,7 @@ public final class CompilingExaminer implements Examiner {
 
   private final FairExecutor threads;
   private final Reservations reservations;
+  private final StoredRows storedRows;
 
   CompilingExaminer(Genesis genesis) {
     this(
@@ -97,7 +102,8 @@ public final class CompilingExaminer implements Examiner {
         Optional.empty(),
         false,
         new FairExecutor("compile", THREADS, MAX_WAITING),
-        new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000));
+        new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000),
+        new StoredRows());
   }
 
   private CompilingExaminer(
@@ -106,7 +112,9 @@ public final class CompilingExaminer implements Examiner {
       Optional<Deployment> earlierRun,
       boolean deployed,
       FairExecutor threads,
-      Reservations reservations) {
+      Reservations reservations,
+      StoredRows storedRows) {
+    this.storedRows = storedRows;
     this.allRevisions = allRevisions;
     revisions = revisionsOf(allRevisions);
     this.earlierRun = earlierRun;
@@ -119,7 +127,13 @@ public final class CompilingExaminer implements Examiner {
   @Override
   public CompilingExaminer atRevision(int schemaRevision) {
     return new CompilingExaminer(
-        genesis.atRevision(schemaRevision), allRevisions, earlierRun, true, threads, reservations);
+        genesis.atRevision(schemaRevision),
+        allRevisions,
+        earlierRun,
+        true,
+        threads,
+        reservations,
+        storedRows);
   }
 
   @Override
@@ -130,7 +144,8 @@ public final class CompilingExaminer implements Examiner {
         Optional.of(run),
         true,
         threads,
-        reservations);
+        reservations,
+        storedRows);
   }
 
   private static IntFunction<Schema> revisionsOf(Genesis genesis) {
@@ -153,7 +168,8 @@ public final class CompilingExaminer implements Examiner {
       Consumer<Verdict> done) {
     Genesis now = genesis.atRevision(genesis.schema().revision());
     var steady =
-        new CompilingExaminer(now, allRevisions, earlierRun, deployed, threads, reservations);
+        new CompilingExaminer(
+            now, allRevisions, earlierRun, deployed, threads, reservations, storedRows);
     try {
       threads.execute(
           caller,
@@ -203,20 +219,30 @@ public final class CompilingExaminer implements Examiner {
     }
     try {
       var guard = new CompileGuard(abandoned);
-      Verdict first = plan(source, startPoint, asked.orElse(LocalWork.AT_DEPOTS), fleet, guard);
+      var verdicts = new EnumMap<LocalWork, Verdict>(LocalWork.class);
+      Function<LocalWork, Verdict> planner =
+          where ->
+              verdicts.computeIfAbsent(where, _ -> plan(source, startPoint, where, fleet, guard));
       Verdict best =
-          asked.isEmpty()
-                  && first instanceof Accepted atDepots
-                  && atDepots.estimate().crowdsADepot(fleet)
-                  && plan(source, startPoint, LocalWork.ON_SHARDS, fleet, guard)
-                      instanceof Accepted onShards
-                  && onShards.estimate().isFarBetterThan(atDepots.estimate())
-              ? onShards
-              : first;
+          planner.apply(
+              asked.orElseGet(
+                  () ->
+                      LocalWorkChoice.choose(
+                          fleet, storedRows.in(fleet), planner.andThen(this::option))));
       return best instanceof Accepted accepted ? besideOthers(accepted, fleet) : best;
     } catch (CancellationException _) {
       return new Busy();
     }
+  }
+
+  private Optional<LocalWorkChoice.Option> option(Verdict verdict) {
+    return verdict instanceof Accepted accepted
+        ? accepted
+            .compiled()
+            .plan()
+            .decode(genesis.schema())
+            .map(plan -> new LocalWorkChoice.Option(plan, accepted.compiled(), accepted.estimate()))
+        : Optional.empty();
   }
 
   private Accepted besideOthers(Accepted accepted, FleetProfile fleet) {

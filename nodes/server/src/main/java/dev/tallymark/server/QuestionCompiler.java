@@ -11,12 +11,16 @@ import dev.tallymark.node.estimate.CostConstants;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.Estimator;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.LocalWorkChoice;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.QuestionFailed;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -67,7 +71,9 @@ public final class QuestionCompiler {
     }
   }
 
-  /** Work that would crowd a depot goes to the shards, as it does for a program. */
+  /**
+   * It is placed as a program is, but counts on no rows that others keep, since questions soon end.
+   */
   public Caller.Accepted accept(
       Client client,
       Source source,
@@ -75,22 +81,29 @@ public final class QuestionCompiler {
       Function<Layout, Result<QuestionPlan>> planner) {
     Caller.Accepted atDepots =
         compute(client, source, () -> accept(source, LocalWork.AT_DEPOTS, planner));
-    if (fleet.depots().isEmpty() || atDepots.compiled().outline().remainder().isEmpty()) {
+    if (fleet.depots().isEmpty()) {
       return atDepots;
     }
-    try {
-      Estimate estimate = estimate(client, source, fleet, atDepots);
-      if (!estimate.crowdsADepot(fleet)) {
-        return atDepots;
-      }
-      Caller.Accepted onShards =
-          compute(client, source, () -> accept(source, LocalWork.ON_SHARDS, planner));
-      return estimate(client, source, fleet, onShards).isFarBetterThan(estimate)
-          ? onShards
-          : atDepots;
-    } catch (QuestionFailed _) {
-      return atDepots;
-    }
+    var plans = new EnumMap<>(Map.of(LocalWork.AT_DEPOTS, atDepots));
+    LocalWork best =
+        LocalWorkChoice.choose(
+            fleet,
+            List.of(),
+            where -> {
+              try {
+                Caller.Accepted accepted =
+                    plans.computeIfAbsent(
+                        where, _ -> compute(client, source, () -> accept(source, where, planner)));
+                return Optional.of(
+                    new LocalWorkChoice.Option(
+                        accepted.plan().compiled().plan(),
+                        accepted.compiled(),
+                        estimate(client, source, fleet, accepted)));
+              } catch (QuestionFailed _) {
+                return Optional.empty();
+              }
+            });
+    return plans.getOrDefault(best, atDepots);
   }
 
   private Estimate estimate(

@@ -238,13 +238,18 @@ public final class ArrangedReads {
         depth <= MAX_LOOKUPS && soleReader(current).orElse(null) instanceof Step.Decide decide;
         depth++) {
       Substitution names = inTermsOf(current, decide, depth);
-      List<Literal> body = names.body(decide.point().body());
+      Optional<List<Comparison>> refuting = Refutations.conditions(decide);
+      List<Literal> body =
+          names.body(
+              Stream.concat(decide.point().body().stream(), refuting.stream().flatMap(List::stream))
+                  .toList());
       List<Atom> atoms = atomsOf(body);
-      if (Refutations.isRefutedByAnyBinding(decide)
+      if (refuting.isPresent()
           && atoms.size() == 1
           && comparisonsOf(body).size() == body.size() - 1
           && sharesKey(atoms.getFirst(), trigger)) {
-        Set<Variable> outer = Variables.ofTerms(names.terms(decide.point().outer()));
+        Set<Variable> outer = Variables.of(current);
+        outer.retainAll(Variables.of(body));
         lookups.add(new Lookup(true, atoms.getFirst(), comparisonsOf(body), outer));
       }
       current = names.apply(decide.head());

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Narrowness;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Makes shards read a stream from an arrangement, which all programs share, wherever they search it
@@ -33,7 +35,7 @@ import java.util.function.Function;
  */
 final class ArrangeInputs {
   /** The name that a selection had, and the table that takes its place in one stage. */
-  record Arranged(String selection, int stage, String table, ArrangementSpec spec) {}
+  record Arranged(String selection, String table, ArrangementSpec spec) {}
 
   /** A selection that one stage receives, and the column of it that would be the key. */
   private record Input(Send.ByKey send, StreamSelection selection, int key) {
@@ -56,6 +58,7 @@ final class ArrangeInputs {
   private final Outline depots;
   private final Namespace names;
   private final Feeds feeds;
+  private final Narrowness narrowness;
 
   private final LocalWork localWork;
 
@@ -66,6 +69,7 @@ final class ArrangeInputs {
     this.names = names;
     depots = outlines.getFirst();
     feeds = feedsOf(outlines, ambient, names);
+    narrowness = new Narrowness(feeds, names);
   }
 
   static Feeds feedsOf(List<Outline> outlines, List<Step> ambient, Namespace names) {
@@ -95,7 +99,8 @@ final class ArrangeInputs {
       }
     }
     List<Input> chosen =
-        pass.worthwhile(inputs).stream().limit(Math.max(0, MAX_TABLES - arranged.size())).toList();
+        (layout.localWork().offloads() ? pass.searched(inputs) : pass.worthwhile(inputs))
+            .stream().limit(Math.max(0, MAX_TABLES - arranged.size())).toList();
     Optional<Integer> home =
         chosen.stream()
             .filter(input -> layout.shards() > 1 && input.isGathered())
@@ -104,6 +109,17 @@ final class ArrangeInputs {
     chosen.forEach(
         input -> arranged.add(pass.arrange(input, home.filter(_ -> input.isGathered()))));
     home.ifPresent(shard -> ChooseHome.moveTo(shard, outlines));
+    if (layout.localWork() == LocalWork.ALL_ON_SHARDS) {
+      Set<String> tables = arranged.stream().map(Arranged::table).collect(Collectors.toSet());
+      arranged.addAll(
+          SelectOnShards.apply(
+              outlines,
+              feedsOf(outlines, ambient, names),
+              tables,
+              MAX_TABLES - arranged.size(),
+              layout.shards(),
+              names));
+    }
     if (!arranged.isEmpty()) {
       pass.dropUnusedAtDepots();
     }
@@ -127,7 +143,12 @@ final class ArrangeInputs {
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
         .filter(
-            selection -> selection.hasClock() || (selection.linksSubject() && isNarrowElsewhere()))
+            selection ->
+                selection.hasClock()
+                    || ((localWork.offloads()
+                            ? selection.subjectInHead() >= 0 && !narrowness.isNarrow(relation)
+                            : selection.linksSubject())
+                        && isNarrowElsewhere()))
         .flatMap(
             selection ->
                 selection.possibleKeys().stream()
@@ -189,9 +210,9 @@ final class ArrangeInputs {
   }
 
   /**
-   * A searched selection is arranged if that makes hardly more rows leave the depots. So is one
-   * that only supplies the candidates for such a search. A program about one depot or one key is
-   * small enough without.
+   * Where as little as possible may leave the depots, a searched selection is arranged if that
+   * makes hardly more rows leave the depots. So is one that only supplies the candidates for such a
+   * search. A program about one depot or one key is small enough without.
    */
   private List<Input> worthwhile(List<Input> inputs) {
     List<Input> broad =
@@ -208,6 +229,42 @@ final class ArrangeInputs {
                     || broad.stream().anyMatch(wide -> hasAllRows(wide, input)))
         .filter(input -> isSearched(input) || isCandidateFor(input, broad))
         .toList();
+  }
+
+  /**
+   * Where rows may leave the depots, whatever is searched by a key is arranged, and so are the
+   * candidates of such a search. Only an unusual key must be worth a copy of the stream.
+   */
+  private List<Input> searched(List<Input> inputs) {
+    List<Input> usable =
+        inputs.stream()
+            .filter(
+                input ->
+                    input.selection.isUsualKey(input.key) || input.selection.keepsMostGuardedRows())
+            .filter(input -> !input.selection.isPinned(input.key, localWork))
+            .toList();
+    List<Input> broad =
+        usable.stream().filter(input -> !narrowness.isNarrow(input.send.relation())).toList();
+    List<Input> searched =
+        usable.stream().filter(input -> isSearched(input) && !narrows(input, broad)).toList();
+    return usable.stream()
+        .filter(
+            input ->
+                searched.contains(input) || (!isSearched(input) && isCandidateFor(input, searched)))
+        .toList();
+  }
+
+  /**
+   * Whether it is the narrow side of a join with a broad one. The engine then keeps it, and only
+   * the rows with its few keys are looked at. Arranged, it would be searched for every row of the
+   * other.
+   */
+  private boolean narrows(Input input, List<Input> broad) {
+    return !broad.contains(input)
+        && outlines.get(input.send.stage()).steps.stream()
+            .filter(step -> step instanceof Step.Join && searches(step, input.send.relation()))
+            .anyMatch(
+                join -> broad.stream().anyMatch(other -> searches(join, other.send.relation())));
   }
 
   private static boolean hasAllRows(Input wide, Input other) {
@@ -260,7 +317,7 @@ final class ArrangeInputs {
       Atom whole = names.whole(relation);
       stage.steps.add(new Step.Join(whole, unfold.apply(whole)));
     }
-    return new Arranged(relation, input.send.stage(), table, spec);
+    return new Arranged(relation, table, spec);
   }
 
   /**

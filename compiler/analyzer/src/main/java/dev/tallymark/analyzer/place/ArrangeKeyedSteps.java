@@ -89,7 +89,7 @@ final class ArrangeKeyedSteps {
     return arranged;
   }
 
-  private static boolean isSentByShards(String relation, List<Outline> outlines) {
+  static boolean isSentByShards(String relation, List<Outline> outlines) {
     return outlines.stream()
         .skip(1)
         .flatMap(outline -> outline.sends.stream())
@@ -138,7 +138,7 @@ final class ArrangeKeyedSteps {
       stage.steps.add(new Step.Join(whole, input.selection.unfold(whole, source, spec, names)));
     }
     stage.recomputed.add(new Compaction.Recomputed(source, List.copyOf(tables)));
-    return Optional.of(new Arranged(kept.iterator().next(), first.send.stage(), source, spec));
+    return Optional.of(new Arranged(kept.iterator().next(), source, spec));
   }
 
   /** Guesses a key column for every table that the inputs reach, and strikes out wrong guesses. */

@@ -63,7 +63,7 @@ final class CountOnSubjectShards {
       List<Outline> outlines, Feeds feeds, Layout.Fleet layout, Namespace names) {
     var pass = new CountOnSubjectShards(outlines, layout, names);
     if (layout.shards() > 1 && !pass.find(feeds).isEmpty()) {
-      pass.insertFirstStage();
+      Outline.insertFirstStage(outlines);
     }
     return pass.find(feeds).stream().map(pass::rewrite).toList();
   }
@@ -96,7 +96,7 @@ final class CountOnSubjectShards {
     return WindowedCount.membersOf(rule, spec, names.schema(), List.of())
         // Other conditions may spare the depots most rows, unless the shards were asked to do their
         // work.
-        .filter(members -> !members.hasConditions() || localWork == LocalWork.ON_SHARDS)
+        .filter(members -> !members.hasConditions() || localWork.offloads())
         .map(
             members ->
                 new Counted(send, selection, subject, members.windowColumn(), members.width()));
@@ -232,7 +232,7 @@ final class CountOnSubjectShards {
           .add(new Send.ByKey(shares, table.send.stage(), key, table.send.home()));
       summing.received.add(shares);
     }
-    return new Arranged(relation, first, rows.head().relation(), spec);
+    return new Arranged(relation, rows.head().relation(), spec);
   }
 
   /** Adds the steps that count one shard's subjects, and returns the table of their results. */
@@ -322,15 +322,6 @@ final class CountOnSubjectShards {
             count.span());
     return new Step.Decide(
         decide.head(), decide.candidate(), sum, decide.then(), decide.need(), decide.order());
-  }
-
-  private void insertFirstStage() {
-    for (Outline outline : outlines) {
-      List<Send> moved = outline.sends.stream().map(Send::oneStageLater).toList();
-      outline.sends.clear();
-      outline.sends.addAll(moved);
-    }
-    outlines.add(1, new Outline());
   }
 
   private static List<Step> readersOf(String relation, Outline stage) {

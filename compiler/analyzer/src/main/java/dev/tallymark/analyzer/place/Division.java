@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A program's steps, by who runs them.
@@ -32,7 +33,7 @@ record Division(List<Step> ambient, List<Step> atDepots, List<Step> onShards, Ho
     }
     Set<Step> offloaded =
         new HashSet<>(
-            localWork == LocalWork.ON_SHARDS ? OffloadedSteps.among(steps, names) : List.of());
+            localWork.offloads() ? OffloadedSteps.among(steps, localWork, names) : List.of());
     Homes homes =
         Homes.of(
             Steps.program(steps, names),
@@ -49,6 +50,10 @@ record Division(List<Step> ambient, List<Step> atDepots, List<Step> onShards, Ho
       }
     }
     return division;
+  }
+
+  List<Step> steps() {
+    return Stream.of(ambient, atDepots, onShards).flatMap(List::stream).toList();
   }
 
   Feeds feeds() {

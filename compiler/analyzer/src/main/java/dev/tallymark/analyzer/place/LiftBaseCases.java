@@ -32,7 +32,8 @@ final class LiftBaseCases {
       List<Literal.Atom> atoms = Steps.atoms(step);
       if (recursive.contains(relation)
           && atoms.stream().noneMatch(atom -> feeds.recurses(relation, atom))
-          && !joinsSurvivorsWithLinks(step, division) && !continuesTheWhole(step, division, recursive)
+          && !joinsSurvivorsWithLinks(step, division)
+          && !continuesTheWhole(step, division, recursive)
           && feeds.feed(atoms).compareTo(Feeds.Feed.TICKS) >= 0) {
         String base = names.declareLike(relation + "/base", relation);
         steps.add(Steps.withHead(step, Steps.renamed(step.head(), base)));
@@ -45,17 +46,19 @@ final class LiftBaseCases {
   }
 
   /**
- * A start or a stretch splits a recursion in two, and the later part begins by one more link from
- * the whole. Both follow the same links, so a key of its own would only store those once more.
- */
-private static boolean continuesTheWhole(Step base, Division division, Set<String> recursive) {
-String relation = base.head().relation();
-return base instanceof Step.Join && Steps.inputs(base).stream().anyMatch(recursive::contains)
- && division.onShards().stream()
-  .anyMatch(step -> step.head().equals(base.head()) && Steps.inputs(step).contains(relation));
-}
+   * A start or a stretch splits a recursion in two, and the later part begins by one more link from
+   * the whole. Both follow the same links, so a key of its own would only store those once more.
+   */
+  private static boolean continuesTheWhole(Step base, Division division, Set<String> recursive) {
+    String relation = base.head().relation();
+    return base instanceof Step.Join
+        && Steps.inputs(base).stream().anyMatch(recursive::contains)
+        && division.onShards().stream()
+            .anyMatch(
+                step -> step.head().equals(base.head()) && Steps.inputs(step).contains(relation));
+  }
 
-/** Survivors are few, and the links go where the recursion is anyway. */
+  /** Survivors are few, and the links go where the recursion is anyway. */
   private static boolean joinsSurvivorsWithLinks(Step base, Division division) {
     Set<String> links = new HashSet<>();
     Set<String> survivors = new HashSet<>();

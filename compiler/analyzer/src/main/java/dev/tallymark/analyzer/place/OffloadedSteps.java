@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Narrowness;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
@@ -15,7 +16,8 @@ import java.util.List;
 /**
  * Chooses the steps that leave the depots under {@link LocalWork#ON_SHARDS}: those that keep a row
  * for each fact or each parcel. An aggregate of a few groups that is folded as its rows come keeps
- * little, and stays unless its input has left.
+ * little, and stays unless its input has left. Under {@link LocalWork#ALL_ON_SHARDS} a narrow one
+ * leaves too, since few rows must then change shards for it.
  */
 final class OffloadedSteps {
   private final List<Step> steps;
@@ -38,8 +40,17 @@ final class OffloadedSteps {
     return projected.stream().anyMatch(step -> columns.anyIn(step.head().relation()));
   }
 
-  static List<Step> among(List<Step> steps, Namespace names) {
-    return steps.stream().filter(new OffloadedSteps(steps, names.copy())::keepsRows).toList();
+  static List<Step> among(List<Step> steps, LocalWork localWork, Namespace names) {
+    var choice = new OffloadedSteps(steps, names.copy());
+    var narrowness = new Narrowness(choice.feeds, names);
+    return steps.stream()
+        .filter(
+            step ->
+                choice.keepsRows(step)
+                    || (localWork == LocalWork.ALL_ON_SHARDS
+                        && !(step instanceof Step.Join)
+                        && narrowness.isNarrow(step.head().relation())))
+        .toList();
   }
 
   private boolean keepsRows(Step step) {

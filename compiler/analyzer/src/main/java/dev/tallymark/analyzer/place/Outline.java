@@ -15,6 +15,16 @@ final class Outline {
   final Set<Send> sends = new LinkedHashSet<>();
   final List<Compaction.Recomputed> recomputed = new ArrayList<>();
 
+  /** Puts an empty stage between the depots' and the shards' others. */
+  static void insertFirstStage(List<Outline> outlines) {
+    for (Outline outline : outlines) {
+      List<Send> moved = outline.sends.stream().map(Send::oneStageLater).toList();
+      outline.sends.clear();
+      outline.sends.addAll(moved);
+    }
+    outlines.add(1, new Outline());
+  }
+
   Outline copy() {
     var copy = new Outline();
     copy.steps.addAll(steps);

@@ -45,8 +45,7 @@ public final class Placement {
       case Layout.OneProcess _ ->
           new Placement(outputs, LocalWork.AT_DEPOTS, names).inOneProcess(steps);
       case Layout.Fleet(int shards, LocalWork asked) -> {
-        boolean forbidden =
-            asked == LocalWork.ON_SHARDS && OffloadedSteps.keepPrivateValues(steps, names);
+        boolean forbidden = asked.offloads() && OffloadedSteps.keepPrivateValues(steps, names);
         yield new Placement(outputs, forbidden ? LocalWork.AT_DEPOTS : asked, names)
             .bestInFleet(steps, shards);
       }
@@ -63,7 +62,12 @@ public final class Placement {
   }
 
   /** What is gathered is reduced first, unless some table would then be kept for ever. */
-  private List<Stage> bestInFleet(List<Step> steps, int shards) {
+  private List<Stage> bestInFleet(List<Step> written, int shards) {
+    List<Step> steps =
+        localWork.offloads()
+            ? DropUnused.apply(
+                UnfoldUnions.apply(PushSelections.apply(written, outputs, names), names), outputs)
+            : written;
     Namespace trial = names.copy();
     List<Step> reduced = shards == 1 ? steps : ReduceBeforeGathering.apply(steps, localWork, trial);
     List<Stage> plain = inFleet(steps, shards);
@@ -99,6 +103,21 @@ public final class Placement {
                         && rough.homes().local(relation)
                         && !whole.contains(relation),
                 names));
+    List<Step> chained =
+        localWork.offloads() ? SplitJoinsByKey.apply(division, names) : division.steps();
+    if (chained.size() == division.steps().size()) {
+      return lay(division, shards);
+    }
+    List<Stage> byKeys = lay(divide(chained), shards);
+    if (lasting(byKeys) == 0) {
+      return byKeys;
+    }
+    // A bound on time may have been lost with the atom that it went through.
+    List<Stage> plain = lay(division, shards);
+    return lasting(plain) == 0 ? plain : byKeys;
+  }
+
+  private List<Stage> lay(Division division, int shards) {
     if (shards == 1) {
       return arrangeAndBuild(forOneShard(division), division, shards);
     }
@@ -174,7 +193,7 @@ public final class Placement {
       List<Stage> stages = build(copies, division, specs, true);
       int before = excluded.size();
       for (Arranged one : arranged) {
-        if (keepsForEver(one.table(), stages.get(one.stage()))) {
+        if (stages.stream().skip(1).anyMatch(stage -> keepsForEver(one.table(), stage))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
           if (plain.stream().anyMatch(stage -> stage.compacted().contains(one.selection()))
               || plain.stream()

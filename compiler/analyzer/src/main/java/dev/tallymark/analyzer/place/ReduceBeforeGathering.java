@@ -1,10 +1,8 @@
 package dev.tallymark.analyzer.place;
 
-import dev.tallymark.analyzer.bound.ValueRanges;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
@@ -14,13 +12,10 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Schedule;
 import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Literal.Point;
-import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -35,7 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Spares a point that must be gathered on one shard most of a stream, by a semi-join on all shards.
@@ -51,13 +45,14 @@ final class ReduceBeforeGathering {
   private final Homes homes;
   private final Feeds feeds;
   private final List<Step> steps = new ArrayList<>();
-  private @Nullable Needs needs;
+  private final ImpliedLimits limits;
 
   private ReduceBeforeGathering(List<Step> all, Homes homes, Namespace names) {
     this.names = names;
     this.all = all;
     this.homes = homes;
     feeds = homes.feeds();
+    limits = new ImpliedLimits(all, names);
   }
 
   static List<Step> apply(List<Step> steps, LocalWork localWork, Namespace names) {
@@ -123,7 +118,7 @@ final class ReduceBeforeGathering {
       return Optional.empty();
     }
     Atom candidate = decide.candidate();
-    List<Wait> arrived = needs().settle(List.of(candidate), Variables.of(candidate));
+    List<Wait> arrived = limits.needs().settle(List.of(candidate), Variables.of(candidate));
     if (!definitions(candidate.relation()).stream()
         .allMatch(earlier -> needOf((Step.Decide) earlier, candidate).containsAll(arrived))) {
       return Optional.empty();
@@ -272,33 +267,7 @@ final class ReduceBeforeGathering {
   private List<Literal> impliedLimits(Step.Decide decide, Atom limited, Atom known) {
     var body = new ArrayList<>(decide.point().body());
     body.add(decide.candidate());
-    ValueRanges ranges = needs().ranges().within(body);
-    var limits = new ArrayList<Literal>();
-    for (Variable time : Variables.of(limited)) {
-      if (time.type() == Type.TIME) {
-        needs().upperBounds(body, Variables.of(known), time).stream()
-            .filter(limit -> neverOverflows(limit, ranges))
-            .forEach(
-                limit ->
-                    limits.add(new Comparison(Operator.LESS_OR_EQUAL, time, limit, Span.NOWHERE)));
-      }
-    }
-    return limits;
-  }
-
-  private Needs needs() {
-    if (needs == null) {
-      var needLiterals = new NeedLiterals(names);
-      needs = Needs.of(names.program(all.stream().map(needLiterals::timing).toList()));
-    }
-    return needs;
-  }
-
-  private static boolean neverOverflows(Term term, ValueRanges ranges) {
-    return !(term instanceof Term.Call call)
-        || (List.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET).contains(call.functor())
-            && ranges.unwrapped(call, true).fits()
-            && call.arguments().stream().allMatch(argument -> neverOverflows(argument, ranges)));
+    return limits.of(body, limited, known);
   }
 
   private List<Step> definitions(String relation) {

@@ -1,10 +1,8 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.Set;
-import dev.tallymark.language.core.Functor;
-import java.util.stream.Stream;
 import dev.tallymark.analyzer.blind.TokenUses;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
@@ -15,6 +13,7 @@ import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -30,7 +29,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A relation that depots derive from single facts of one stream, written out as one rule over that
@@ -43,9 +44,10 @@ import java.util.stream.IntStream;
 record StreamSelection(
     Relation stream, int streamNumber, List<Term> head, Atom fact, List<Literal> rest) {
 
-  private static final Set<Functor> SHIFTS = Set.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET, Functor.WRAPPING, Functor.WAIT_TIME);
+  private static final Set<Functor> SHIFTS =
+      Set.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET, Functor.WRAPPING, Functor.WAIT_TIME);
 
-static Optional<StreamSelection> of(
+  static Optional<StreamSelection> of(
       String relation, List<Step> atDepots, Feeds feeds, Namespace names) {
     Atom atom = names.whole(relation);
     List<Term> head = atom.arguments();
@@ -92,7 +94,41 @@ static Optional<StreamSelection> of(
 
   /** The least arrangement that it can be computed from. {@code key} is one of its own columns. */
   ArrangementSpec spec(int key) {
-    var plain = new ArrangementSpec(streamNumber, streamColumn(key), usedColumns(), guards());
+    return specByStreamColumn(streamColumn(key));
+  }
+
+  /** Empty if the stream has no subject. The relation need not have it. */
+  Optional<ArrangementSpec> specBySubject() {
+    return Optional.of(Subjects.columnOf(stream))
+        .filter(column -> column >= 0)
+        .map(this::specByStreamColumn);
+  }
+
+  /** The facts and columns that its own tuples show. The clock stands in for a key. */
+  ArrangementSpec shown() {
+    int clock = stream.indexOf(Column.Role.CLOCK);
+    List<Guard> guards = guards();
+    List<Integer> columns =
+        usedColumns().stream()
+            .filter(
+                column ->
+                    column == clock
+                        || head.contains(fact.arguments().get(column))
+                        || guards.stream().anyMatch(guard -> guard.column() == column))
+            .toList();
+    return new ArrangementSpec(streamNumber, clock, columns, guards);
+  }
+
+  /** Whether one of its columns names a parcel or the like, which many programs will search by. */
+  boolean isUsualKey(int key) {
+    return streamColumn(key) == Subjects.columnOf(stream)
+        || roleOf(streamColumn(key)) == Column.Role.BLINDED;
+  }
+
+  private ArrangementSpec specByStreamColumn(int key) {
+    List<Integer> columns =
+        Stream.concat(usedColumns().stream(), Stream.of(key)).distinct().sorted().toList();
+    var plain = new ArrangementSpec(streamNumber, key, columns, guards());
     return plain.withFlags(flags()).orElse(plain);
   }
 
@@ -203,7 +239,9 @@ static Optional<StreamSelection> of(
 
   /** The column that has the stream's subject, or -1. */
   int subjectInHead() {
-    return subjectOf(stream) < 0 ? -1 : head.indexOf(fact.arguments().get(subjectOf(stream)));
+    return Subjects.columnOf(stream) < 0
+        ? -1
+        : head.indexOf(fact.arguments().get(Subjects.columnOf(stream)));
   }
 
   /** The term that names the depot of the fact behind a tuple with these arguments, if any does. */
@@ -245,15 +283,6 @@ static Optional<StreamSelection> of(
 
   private boolean isPublic() {
     return usedColumns().stream().noneMatch(column -> roleOf(column) == Column.Role.PRIVATE);
-  }
-
-  /** The column that names what a stream's facts are about: its first plain symbol, or -1. */
-  static int subjectOf(Relation stream) {
-    return IntStream.range(0, stream.columns().size())
-        .filter(column -> stream.columns().get(column).isOrdinary())
-        .filter(column -> stream.columns().get(column).type() == Type.SYMBOL)
-        .findFirst()
-        .orElse(-1);
   }
 
   private List<Integer> usedColumns() {
@@ -298,16 +327,18 @@ static Optional<StreamSelection> of(
   }
 
   /** True of the bounds that a start, an end or a version's stretch puts on the clock. */
-private boolean boundsTheClock(Comparison test) {
-return test.operator() != Operator.EQUAL
- && Variables.of(test).equals(Set.of(fact.arguments().get(stream.indexOf(Column.Role.CLOCK))))
- && Stream.of(test.left(), test.right()).allMatch(StreamSelection::onlyShifts);
-}
+  private boolean boundsTheClock(Comparison test) {
+    return test.operator() != Operator.EQUAL
+        && Variables.of(test)
+            .equals(Set.of(fact.arguments().get(stream.indexOf(Column.Role.CLOCK))))
+        && Stream.of(test.left(), test.right()).allMatch(StreamSelection::onlyShifts);
+  }
 
-private static boolean onlyShifts(Term term) {
-return !(term instanceof Term.Call call)
- || (SHIFTS.contains(call.functor()) && call.arguments().stream().allMatch(StreamSelection::onlyShifts));
-}
+  private static boolean onlyShifts(Term term) {
+    return !(term instanceof Term.Call call)
+        || (SHIFTS.contains(call.functor())
+            && call.arguments().stream().allMatch(StreamSelection::onlyShifts));
+  }
 
   private boolean isDefinition(Comparison test) {
     return test.operator() == Operator.EQUAL

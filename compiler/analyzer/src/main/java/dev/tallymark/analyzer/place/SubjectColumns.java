@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.language.core.Column;
@@ -26,8 +27,8 @@ final class SubjectColumns {
     this.names = names;
     ofStreams =
         names.schema().streams().stream()
-            .filter(stream -> StreamSelection.subjectOf(stream) >= 0)
-            .map(stream -> stream.columns().get(StreamSelection.subjectOf(stream)))
+            .filter(stream -> Subjects.columnOf(stream) >= 0)
+            .map(stream -> stream.columns().get(Subjects.columnOf(stream)))
             .toList();
     for (List<String> component : feeds.dependencies().components()) {
       component.forEach(relation -> feeds.dependencies().rules(relation).forEach(this::follow));

@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -51,6 +52,22 @@ public record ArrangementSpec(
         && columns.containsAll(other.columns)
         && flags.containsAll(other.flags)
         && other.guards.containsAll(guards);
+  }
+
+  /** Whether each of its values is in the rows of some of the others, by whatever key. */
+  public boolean showsNoMoreThan(Collection<ArrangementSpec> others) {
+    List<ArrangementSpec> wider =
+        others.stream()
+            .filter(
+                other ->
+                    stream == other.stream
+                        && guards.containsAll(other.guards)
+                        && other.columns.contains(key))
+            .toList();
+    return columns.stream()
+            .allMatch(column -> wider.stream().anyMatch(other -> other.columns.contains(column)))
+        && flags.stream()
+            .allMatch(flag -> wider.stream().anyMatch(other -> other.flags.contains(flag)));
   }
 
   /** Whether the two select the same facts by the same key, whatever their columns. */

@@ -12,12 +12,22 @@ public enum LocalWork {
    * Rows of the facts leave the depots, and all programs search one arrangement of them. A program
    * that keeps private values still runs at the depots.
    */
-  ON_SHARDS("shards");
+  ON_SHARDS("shards"),
+
+  /**
+   * So do plain selections of facts. A program's history then comes from rows that the shards have
+   * already, and no depot reads its log for it. Only the fleet chooses this.
+   */
+  ALL_ON_SHARDS("shards");
 
   private final String word;
 
   LocalWork(String word) {
     this.word = word;
+  }
+
+  public boolean offloads() {
+    return this != AT_DEPOTS;
   }
 
   /** As clients write it. */

@@ -1,8 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
@@ -27,20 +29,64 @@ public final class LatestBefore {
   private final Draft draft;
   private final Needs needs;
   private final Feeds feeds;
+  private final Namespace names;
+  private final Narrowness narrowness;
   private final Map<Literal.Point, Literal.Point> written;
 
   private LatestBefore(Draft draft, Needs needs, Namespace names) {
     this.draft = draft;
     this.needs = needs;
     feeds = Feeds.of(draft.program(names));
+    this.names = names;
+    narrowness = new Narrowness(feeds, names);
     written = new HashMap<>(draft.written());
   }
 
   /** {@code needs} is that of the program as it was written. */
-  public static Draft apply(Draft draft, Needs needs, Namespace names) {
+  public static Draft apply(Draft draft, Needs needs, Layout layout, Namespace names) {
     var pass = new LatestBefore(draft, needs, names);
-    List<Clause> clauses = draft.clauses().stream().map(pass::rewrite).toList();
+    List<Clause> clauses =
+        draft.clauses().stream()
+            .map(
+                clause ->
+                    layout instanceof Layout.Fleet fleet
+                            && fleet.localWork().offloads()
+                            && pass.readsForMostFacts(clause)
+                        ? clause
+                        : pass.rewrite(clause))
+            .toList();
     return new Draft(clauses, draft.ranks(), pass.written);
+  }
+
+  /**
+   * Each fact would be a candidate of the maximum. As a join, the read takes only the facts whose
+   * keys are in the state, and leaves the others in the arrangement.
+   */
+  private boolean readsForMostFacts(Clause clause) {
+    List<Literal> body = clause.rule().body();
+    List<NoneBetween> negations =
+        body.stream().flatMap(one -> NoneBetween.of(one).stream()).toList();
+    if (negations.size() != 2
+        || !AnyInsertBefore.isOneRead(clause, negations.getFirst(), negations.getLast())) {
+      return false;
+    }
+    Atom insert = negations.getFirst().atom();
+    List<Literal> others =
+        body.stream()
+            .filter(one -> !(one instanceof Atom atom && atom.relation().equals(insert.relation())))
+            .toList();
+    return !narrowness.isNarrow(others)
+        && others.stream()
+            .anyMatch(
+                one ->
+                    one instanceof Atom fact
+                        && names.isStream(fact.relation())
+                        && Subjects.columnOf(names.relation(fact.relation())) >= 0
+                        && insert
+                            .arguments()
+                            .contains(
+                                fact.arguments()
+                                    .get(Subjects.columnOf(names.relation(fact.relation())))));
   }
 
   private Clause rewrite(Clause clause) {

@@ -1,17 +1,15 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.seal.Cut;
-import static java.util.Objects.requireNonNull;
-import java.util.function.BiConsumer;
-import dev.tallymark.analyzer.plan.Send;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.ValueFlag;
+import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.bench.traffic.Fact;
@@ -30,6 +28,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /**
  * What the depots would send for some extracts. Each is tried only on facts that have its constant.
@@ -49,16 +49,16 @@ final class Extracted {
   private record Sender(long extract, Engine engine, List<Tuple> sent) {}
 
   /** What one program keeps at all the depots, and the facts that wait for it. */
-private record Remainder(Engine engine, List<Encoded> facts, List<Sent> sent) {}
+  private record Remainder(Engine engine, List<Encoded> facts, List<Sent> sent) {}
 
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-private record Encoded(int stream, byte[] values) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Encoded(int stream, byte[] values) {}
 
-private record Sent(Send send, Tuple tuple) {}
+  private record Sent(Send send, Tuple tuple) {}
 
-private final Map<Long, Remainder> remainders = new HashMap<>();
-private final Map<Guard, Set<Long>> guardedRemainders = new HashMap<>();
-private final Schema schema;
+  private final Map<Long, Remainder> remainders = new HashMap<>();
+  private final Map<Guard, Set<Long>> guardedRemainders = new HashMap<>();
+  private final Schema schema;
   private final Blinder blinder = new Blinder(SmallFleet.cipher());
   private final List<Sender> senders = new ArrayList<>();
   private final Map<Guard, Set<Integer>> guarded = new HashMap<>();
@@ -78,32 +78,45 @@ private final Schema schema;
       var setup = new Engine.Setup(schema, stage, genesis.statics(), Time.NEVER);
       int[] blinded = Blinder.columnsOf(stage)[0];
       Engine engine = Engines.create(setup, (_, tuple) -> sent.add(blinder.blind(tuple, blinded)));
-      senders.add(new Sender(extract.id(), engine, sent)); }
-programs.forEach(one -> one.outline().remainder().ifPresent(left -> add(one, left, genesis)));
-}
+      senders.add(new Sender(extract.id(), engine, sent));
+    }
+    programs.forEach(one -> one.outline().remainder().ifPresent(left -> add(one, left, genesis)));
+  }
 
-private void add(Planned program, Outline.Remainder left, Genesis genesis) {
-Stage stage = left.form().stage(schema);
-stage.strata().stream().flatMap(List::stream).flatMap(step -> Steps.atoms(step).stream())
- .forEach(atom -> guardedRemainders.computeIfAbsent(guardOf(atom), _ -> new TreeSet<>()).add(program.id()));
-var sent = new ArrayList<Sent>();
-int[][] blinded = Blinder.columnsOf(stage);
-Engine engine = Engines.create(new Engine.Setup(schema, stage, genesis.statics(), program.program().since()),
- (send, tuple) -> sent.add(new Sent(program.send(0, left.sends().get(send)), blinder.blind(tuple, blinded[send]))));
-remainders.put(program.id(), new Remainder(engine, new ArrayList<>(), sent));
-}
+  private void add(Planned program, Outline.Remainder left, Genesis genesis) {
+    Stage stage = left.form().stage(schema);
+    stage.strata().stream()
+        .flatMap(List::stream)
+        .flatMap(step -> Steps.atoms(step).stream())
+        .forEach(
+            atom ->
+                guardedRemainders
+                    .computeIfAbsent(guardOf(atom), _ -> new TreeSet<>())
+                    .add(program.id()));
+    var sent = new ArrayList<Sent>();
+    int[][] blinded = Blinder.columnsOf(stage);
+    Engine engine =
+        Engines.create(
+            new Engine.Setup(schema, stage, genesis.statics(), program.program().since()),
+            (send, tuple) ->
+                sent.add(
+                    new Sent(
+                        program.send(0, left.sends().get(send)),
+                        blinder.blind(tuple, blinded[send]))));
+    remainders.put(program.id(), new Remainder(engine, new ArrayList<>(), sent));
+  }
 
-/** Gives a program's engine at the depots its facts so far, and returns the size of its state. */
-long runRemainder(Planned program, Cut cut, BiConsumer<Send, Tuple> receiver) {
-Remainder left = requireNonNull(remainders.get(program.id()));
-left.facts.forEach(fact -> left.engine.fact(fact.stream, fact.values));
-left.facts.clear();
-left.engine.advance(cut);
-while (!left.engine.run(Integer.MAX_VALUE)) {}
-left.sent.forEach(sent -> receiver.accept(sent.send, sent.tuple));
-left.sent.clear();
-return left.engine.stateBytes();
-}
+  /** Gives a program's engine at the depots its facts so far, and returns the size of its state. */
+  long runRemainder(Planned program, Cut cut, BiConsumer<Send, Tuple> receiver) {
+    Remainder left = requireNonNull(remainders.get(program.id()));
+    left.facts.forEach(fact -> left.engine.fact(fact.stream, fact.values));
+    left.facts.clear();
+    left.engine.advance(cut);
+    while (!left.engine.run(Integer.MAX_VALUE)) {}
+    left.sent.forEach(sent -> receiver.accept(sent.send, sent.tuple));
+    left.sent.clear();
+    return left.engine.stateBytes();
+  }
 
   /** As they are on the wire, with the rows of the arrangements as one entry at that position. */
   byte[] of(List<Fact> facts, List<RowOrder.Wanted> arrangements, long position) {
@@ -126,9 +139,9 @@ return left.engine.stateBytes();
       for (int column = -1; column < values.size(); column++) {
         var guard = new Guard(fact.stream(), column, column < 0 ? "" : values.get(column));
         for (long program : guardedRemainders.getOrDefault(guard, Set.of())) {
-requireNonNull(remainders.get(program)).facts.add(new Encoded(stream, encoded));
-}
-for (int sender : guarded.getOrDefault(guard, Set.of())) {
+          requireNonNull(remainders.get(program)).facts.add(new Encoded(stream, encoded));
+        }
+        for (int sender : guarded.getOrDefault(guard, Set.of())) {
           senders.get(sender).engine.fact(schema.streamNumber(fact.stream()), encoded);
         }
       }

@@ -55,14 +55,17 @@ import org.jspecify.annotations.Nullable;
  * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start] [shards]}. {@code PROGRAMS} is
  * {@code missing}, for copies with different bounds; {@code variants}, for it and the twenty other
  * ways to write it, or {@code variants:PATTERN} for some of them; or a pattern for the names of
- * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}; or {@code FOLDER:PATTERN}, for the files {@code NAME_SHAPE.dl} there whose shapes match. With {@code
- * hot}, one parcel has a tenth of the scans. With {@code start}, programs start where the last
- * sixth of the hours does, so that what comes before is their backfill. With {@code shards}, the
- * work of single depots is planned on the shards.
+ * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}; or {@code
+ * FOLDER:PATTERN}, for the files {@code NAME_SHAPE.dl} there whose shapes match. With {@code hot},
+ * one parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of
+ * the hours does, so that what comes before is their backfill. With {@code shards}, the work of
+ * single depots is planned on the shards, and with {@code all} their plain selections too.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
  * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours,
- * apart from those marked "before". They run from decoding messages to deriving answers. Flows, outboxes and the disk are left out. One engine stands for a program's engines at all depots, and is counted with the program.
+ * apart from those marked "before". They run from decoding messages to deriving answers. Flows,
+ * outboxes and the disk are left out. One engine stands for a program's engines at all depots, and
+ * is counted with the program.
  */
 public final class SharingCosts {
   private static final long FACTS_PER_CLOSE = 10_000;
@@ -107,7 +110,10 @@ public final class SharingCosts {
     var start = flags.contains("start") ? StartPoint.at(end - end / 6) : StartPoint.BEGINNING;
     var layout =
         new Layout.Fleet(
-            SHARDS, flags.contains("shards") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS);
+            SHARDS,
+            flags.contains("all")
+                ? LocalWork.ALL_ON_SHARDS
+                : flags.contains("shards") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS);
     var programs = new ArrayList<Planned>();
     sources(northgate, arguments[1], profile)
         .limit(Integer.parseInt(arguments[2]))
@@ -152,7 +158,10 @@ public final class SharingCosts {
       traffic.until(time, upload -> uploaded.addAll(upload.facts()));
       facts += uploaded.size();
       byte[] body = depots.of(uploaded, arrangements.intake().order("").arrangements(), time);
-      turn(depots, body, Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
+      turn(
+          depots,
+          body,
+          Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
     }
     report(facts);
   }
@@ -175,7 +184,7 @@ public final class SharingCosts {
     intake.restrict(new Mostly<>(cut), new Mostly<>(cut));
     sharedNanos += cpuNanos() - start;
     tenants.forEach(tenant -> tenant.workAtDepots(depots, cut));
-tenants.forEach(tenant -> tenant.work(cut));
+    tenants.forEach(tenant -> tenant.work(cut));
     start = cpuNanos();
     arrangements.review();
     while (arrangements.dropSome()) {}
@@ -223,16 +232,17 @@ tenants.forEach(tenant -> tenant.work(cut));
           .map(i -> new Source(which, missing.replace("t + 24h", "t + 24h - " + i * 10 + "m")));
     }
     if (which.contains(":") && !which.startsWith("variants")) {
-String[] parts = which.split(":", 2);
-var found = new ArrayList<Source>();
-try (Stream<Path> files = Files.list(Path.of(parts[0]))) {
-for (Path file : files.sorted().toList()) {
-String shape = file.getFileName().toString().replaceAll("^[^_]*_|\\.dl$", "");
-found.add(new Source(shape, Files.readString(file)));
-}}
-return found.stream().filter(source -> source.name().matches(parts[1]));
-}
-if (which.startsWith("variants")) {
+      String[] parts = which.split(":", 2);
+      var found = new ArrayList<Source>();
+      try (Stream<Path> files = Files.list(Path.of(parts[0]))) {
+        for (Path file : files.sorted().toList()) {
+          String shape = file.getFileName().toString().replaceAll("^[^_]*_|\\.dl$", "");
+          found.add(new Source(shape, Files.readString(file)));
+        }
+      }
+      return found.stream().filter(source -> source.name().matches(parts[1]));
+    }
+    if (which.startsWith("variants")) {
       String names = which.equals("variants") ? ".*" : which.substring("variants:".length());
       return Stream.concat(
           Stream.of(new Source("missing", missing)),

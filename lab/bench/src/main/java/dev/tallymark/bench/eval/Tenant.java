@@ -25,7 +25,7 @@ final class Tenant implements InputOwner {
   long nanos;
   long earlierNanos;
   private long depotBytes;
-private final Planned planned;
+  private final Planned planned;
   private final List<Engine> engines = new ArrayList<>();
 
   Tenant(String shape, Planned planned, Arrangements arrangements, ExtractRouter extracts)
@@ -55,14 +55,15 @@ private final Planned planned;
   }
 
   /** Runs what it keeps at the depots, if anything. */
-void workAtDepots(Extracted depots, Cut cut) {
-if (planned.outline().remainder().isPresent()) {
-long start = SharingCosts.cpuNanos();
-depotBytes = depots.runRemainder(planned, cut, this::pass);
-nanos += SharingCosts.cpuNanos() - start;
-}}
+  void workAtDepots(Extracted depots, Cut cut) {
+    if (planned.outline().remainder().isPresent()) {
+      long start = SharingCosts.cpuNanos();
+      depotBytes = depots.runRemainder(planned, cut, this::pass);
+      nanos += SharingCosts.cpuNanos() - start;
+    }
+  }
 
-void startMeasuring() {
+  void startMeasuring() {
     earlierNanos += nanos;
     nanos = 0;
     handed = 0;

@@ -78,6 +78,49 @@ public final class Variants {
           late(p, t) :- move{parcel: p, next: "d001", at: t}, !{ pack{item: p, at: u}, t < u, u <= t + # }.
           out(p, u) :- late(p, t), scan{parcel: p, at: u}, t - 4 < u, u < t + 20.""");
 
+  /** What the planner rewrites so that it can be read from arrangements, if rows may leave. */
+  public static final List<String> BY_KEYS =
+      List.of(
+          "out(p, u) :- scan{parcel: p, depot: \"d000\", at: t}, scan{parcel: p, at: u, due: x}, u > x, t < u, u <= t + #.",
+          "out(p, u) :- move{parcel: p, next: \"d001\", at: t}, scan{parcel: p, depot: e, at: u}, !region(e, \"north\"), t < u, u <= t + #.",
+          "out(p, v) :- scan{parcel: p, depot: \"d001\", at: t}, move{parcel: p, at: u}, scan{parcel: p, at: v}, t <= u, u <= v, v <= t + #.",
+          "out(p, v) :- move{parcel: p, at: t}, pack{item: p, container: c, at: u}, scan{parcel: c, at: v}, t <= u, u <= v, v <= t + #.",
+          "out(c, t) :- move{parcel: c, at: v}, pack{item: p, container: c, at: u}, scan{parcel: p, depot: \"d000\", at: t}, t <= u, u <= t + #, u <= v, v <= u + 9.",
+          "out(p, u) :- scan{parcel: p, depot: d, at: t}, move{parcel: p, depot: e, at: u}, region(d, g), region(e, h), g != h, t < u, u <= t + #.",
+          "out(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, \"north\"), !{ move{parcel: p, next: e, at: u}, region(e, \"north\"), t < u, u <= t + # }.",
+          "out(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, g), !{ scan{parcel: p, depot: e, at: u}, region(e, g), t < u, u <= t + # }.",
+          "out(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, next: e, at: u}, !region(e, _), t < u, u <= t + # }.",
+          "out(p, l) :- scan{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 9 + # }, l > t + 2.",
+          "out(p, l) :- scan{parcel: p, at: t}, l = min u : { move{parcel: p, at: u}, t < u, u <= t + 9 + # }, 3 <= l - t.",
+          "out(p, l) :- scan{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 9 + # }, l < t + 3.",
+          "out(p, l) :- move{parcel: p, at: t}, l = max u : { scan{parcel: p, at: u}, t < u, u <= t + 4 + # }, l < t + 5.",
+          "out(p, t) :- scan{parcel: p, depot: \"d000\", at: t, due: x}, t > x - #.",
+          "out(d, w) :- move{depot: d, next: e, at: t}, region(e, \"north\"), w = bucket(t, #).",
+          """
+ .decl seen(p: symbol, t: time)
+ seen(p, t) :- scan{parcel: p, at: t}.
+ seen(p, t) :- pack{item: p, at: t}.
+ out(p, u) :- seen(p, t), seen(p, u), t < u, u <= t + #.
+ out(p, t) :- seen(p, t), !{ move{parcel: p, at: u}, t < u, u <= t + # }.""",
+          """
+ .decl lost(p: symbol, e: symbol, t: time)
+ lost(p, e, t) :- move{parcel: p, next: e, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
+ out(p, t) :- lost(p, "d001", t).""",
+          """
+ .decl leg(p: symbol, d: symbol, e: symbol, t: time)
+ leg(p, d, e, t) :- move{parcel: p, depot: d, next: e, at: t}, scan{parcel: p, at: u}, t < u, u <= t + #.
+ out(p, t) :- leg(p, d, "d001", t), region(d, "north").
+ out(p, t + 1) :- leg(p, d, _, t), region(d, "north").""",
+          """
+ .decl seen(p: symbol, w: time)
+ seen(p, w) :- scan{parcel: p, depot: "d001", at: t}, w = bucket(t, 2 + #).
+ out("busy", w) :- seen(_, w), count : { seen(_, w) } >= 2.""",
+          """
+ .state here(parcel: symbol)
+ +here(p) @ t :- scan{parcel: p, depot: "d000", at: t}.
+ -here(p) @ t :- move{parcel: p, depot: "d000", at: t}.
+ out(p, t) :- scan{parcel: p, at: t}, here(p) @ t, t > #.""");
+
   /** Counts of distinct parcels by window. */
   public static final List<String> COUNTS =
       List.of(

@@ -388,7 +388,8 @@ final class ProgramCalls {
             throw new Problem(409, "The program was added, but somebody has already removed it.");
           }
           PriorityCalls.requireSame(program, priority);
-          boolean sameWork = program.options().localWork() == accepted.localWork();
+          boolean sameWork =
+              program.options().localWork().offloads() == accepted.localWork().offloads();
           if (!sameWork && localWork(exchange).isPresent()) {
             throw new Problem(
                 409,

@@ -97,6 +97,20 @@ class ArrangementsTest {
     offloaded(Variants.LOCAL_JOINS);
   }
 
+  @Test
+  void programsThatAreRewrittenToSearchByKey() {
+    for (LocalWork where : List.of(LocalWork.ON_SHARDS, LocalWork.ALL_ON_SHARDS)) {
+      List<SharedTwinTrial.Use> uses =
+          trials(
+              80,
+              random -> written(Variants.BY_KEYS, random),
+              where,
+              SharedTwinTrial::runWithEarlyRefutations);
+      assertThat(uses).filteredOn(SharedTwinTrial.Use::forgot).hasSizeGreaterThan(uses.size() / 3);
+    }
+    trials(20, DRAWN, LocalWork.ALL_ON_SHARDS, SharedTwinTrial::runWithEarlyRefutations);
+  }
+
   private static void offloaded(List<String> shapes) {
     List<SharedTwinTrial.Use> uses =
         trials(60, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::run);

@@ -1,5 +1,6 @@
 package dev.tallymark.node.estimate;
 
+import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -43,6 +44,18 @@ public record FleetProfile(
         .flatMap(depot -> depot.streams().stream())
         .mapToLong(StreamProfile::stored)
         .sum();
+  }
+
+  /** The latest clock of the median depot, so that one scanner in the future does not move it. */
+  long present() {
+    long[] latest =
+        depots.values().stream()
+            .flatMapToLong(
+                depot ->
+                    depot.streams().stream().mapToLong(StreamProfile::latestClock).max().stream())
+            .sorted()
+            .toArray();
+    return latest.length == 0 ? Time.NEVER : latest[latest.length / 2];
   }
 
   /** For the state of all programs at the depot that has most room. */

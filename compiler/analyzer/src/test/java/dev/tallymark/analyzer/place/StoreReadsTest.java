@@ -1,0 +1,155 @@
+package dev.tallymark.analyzer.place;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.arrange.RetentionLag;
+import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.Stretch;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.language.core.Source;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Programs read shared arrangements, and keep no copy of a stream. The oracle checks their answers.
+ */
+class StoreReadsTest {
+  private static final String OUT = ".decl out(p: symbol, t: time) .output out\n";
+  private static final long NOW = 1_000_000_000_000L;
+
+  @Test
+  void aClosureIsRecomputedUnderAStartAndWithinAStretch() {
+    var stretch = new Stretch(NOW, 2 * NOW, false, 2 * NOW);
+    var version =
+        new RunScope(
+            3 * NOW, new TreeMap<>(), List.of(), new TreeMap<>(Map.of("reached", stretch)));
+    for (RunScope scope : List.of(RunScope.WHOLE, version)) {
+      Plan plan =
+          plan(
+              Analyzed.example("reached").text(),
+              LocalWork.AT_DEPOTS,
+              new StartPoint(NOW, OptionalLong.empty(), scope));
+      assertThat(reads(plan)).singleElement().matches(read -> read.keyed().isPresent());
+      assertThat(FindExtracts.in(plan).extracts()).isEmpty();
+    }
+  }
+
+  @Test
+  void aStartAddsNoArrangementOfTheLinksOfARecursion() {
+    Plan plan =
+        plan(
+            """
+        .decl aboard(item: symbol) .output aboard
+        aboard(p) :- packed{item: p, container: "TR1"}.
+        aboard(p) :- aboard(c), packed{item: p, container: c}.""",
+            LocalWork.AT_DEPOTS,
+            StartPoint.at(NOW));
+    assertThat(plan.stages()).hasSize(2);
+    assertThat(reads(plan).stream().map(ArrangedRead::spec).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(p, u) :- scan{parcel: p, depot: \"d1\", at: t}, scan{parcel: p, at: u, due: x}, u > x, t < u, u <= t + 1d.",
+        "out(p, u) :- scan{parcel: p, route: \"r1\", at: t}, scan{parcel: p, depot: e, at: u}, !region(e, \"north\"), t < u, u <= t + 1d.",
+        "out(p, v) :- scan{parcel: p, depot: \"d1\", at: t}, dispatch{parcel: p, at: u}, scan{parcel: p, at: v}, t < u, u < v, v <= t + 1d.",
+        "out(p, v) :- scan{parcel: c, at: v}, packed{item: p, container: c, at: u}, scan{parcel: p, route: \"r1\", at: t}, t < u, u < v, v <= t + 1d.",
+        """
+      .decl leg(p: symbol, d: symbol, t: time)
+      leg(p, d, u) :- dispatch{parcel: p, depot: d, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 1d.
+      out(p, t) :- leg(p, d, t), region(d, "north").""",
+        """
+      .decl seen(p: symbol, t: time)
+      seen(p, t) :- scan{parcel: p, at: t}.
+      seen(p, t) :- dispatch{parcel: p, at: t}.
+      out(p, u) :- customs{parcel: p, depot: "d1", at: t}, seen(p, u), t < u, u <= t + 1d.""",
+        """
+      .state here(parcel: symbol)
+      +here(p) @ t :- scan{parcel: p, depot: "d1", at: t}.
+      -here(p) @ t :- dispatch{parcel: p, depot: "d1", at: t}.
+      out(p, t) :- scan{parcel: p, at: t}, here(p) @ t."""
+      })
+  void aConstantOnOneSideOfAJoinNarrowsTheOthers(String rules) {
+    Plan plan = plan(OUT + rules, LocalWork.ON_SHARDS, StartPoint.at(NOW));
+    assertThat(SentFacts.of(plan).values())
+        .hasSameSizeAs(plan.stages().getFirst().sends())
+        .allMatch(sent -> sent.isArranged() != sent.isNarrow());
+    assertThat(reads(plan))
+        .allMatch(
+            read -> read.spec().home().isEmpty() && read.windowMillis() != RetentionLag.UNBOUNDED)
+        .flatExtracting(ArrangedRead::triggers)
+        .isNotEmpty()
+        .allMatch(trigger -> trigger.keySource().isPresent());
+  }
+
+  @Test
+  void oneEarlyRowRefutesAMinimumThatMustBeLate() {
+    String next =
+        OUT
+            + "out(p, l) :- dispatch{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 1d }, ";
+    assertThat(lookups(next + "l - t > 9h.")).singleElement().matches(ArrangedRead.Lookup::negated);
+    assertThat(lookups(next + "l - t < 9h.")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(p, t) :- scan{parcel: p, depot: \"d1\", at: t, due: x}, t > x.",
+        "out(d, bucket(t, 1h)) :- scan{depot: d, at: t}, region(d, \"north\").",
+        """
+      .decl seen(p: symbol, w: time)
+      seen(p, w) :- scan{parcel: p, depot: "d1", at: t}, w = bucket(t, 1h).
+      out("busy", w) :- seen(_, w), count : { seen(_, w) } >= 20."""
+      })
+  void aSelectionCanAskNothingOfTheDepots(String rules) {
+    var outline = FindExtracts.in(plan(OUT + rules, LocalWork.ALL_ON_SHARDS, StartPoint.at(NOW)));
+    assertThat(outline.extracts()).isEmpty();
+    assertThat(outline.remainder()).isEmpty();
+  }
+
+  @Test
+  void aTestOfAPrivateColumnStaysAtTheDepots() {
+    assertThat(
+            reads(
+                plan(
+                    OUT + "out(p, t) :- scan{parcel: p, at: t, signer: \"kim\"}.",
+                    LocalWork.ALL_ON_SHARDS,
+                    StartPoint.at(NOW))))
+        .isEmpty();
+  }
+
+  private static List<ArrangedRead.Lookup> lookups(String text) {
+    return reads(Plans.plan(text, Plans.SHARDED)).stream()
+        .flatMap(read -> read.triggers().stream())
+        .flatMap(trigger -> trigger.lookups().stream())
+        .toList();
+  }
+
+  private static Plan plan(String text, LocalWork where, StartPoint start) {
+    return Compiler.compile(
+            Analyzed.SCHEMA, new Source("test.dl", text), new Layout.Fleet(4, where), start)
+        .orElseThrow()
+        .plan();
+  }
+
+  private static List<ArrangedRead> reads(Plan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> ArrangedReads.of(plan.schema(), stage).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.SCHEMA;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.CostConstants;
+import dev.tallymark.node.estimate.DepotProfile;
+import dev.tallymark.node.estimate.Estimator;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.LocalWorkChoice;
+import dev.tallymark.node.estimate.StoredRows;
+import dev.tallymark.node.estimate.StreamProfile;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Lane;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** What the rows that other programs keep mean for a new program's place. */
+class LocalWorkChoiceTest {
+  private static final long NOW = 100 * HOUR;
+  private static final String OUT = ".decl out(p: symbol, t: time) .output out\n";
+  private static final String RESCANS =
+      "out(p, t) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: d, at: u}, t < u, u <= t + 1m.";
+  private static final String DELIVERIES =
+      "out(p, t) :- scan{parcel: p, at: t, status: \"delivered\"}.";
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final StoredRows stored = new StoredRows();
+
+  @Test
+  void aSmallJoinMovesOnlyIfItsRowsAndColumnsLeaveAnyway() {
+    assertThat(choice(RESCANS, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+    fleet.deploy("missing", example("missing"));
+    assertThat(choice(RESCANS, NOW)).isEqualTo(LocalWork.ON_SHARDS);
+    assertThat(choice(RESCANS.replace("depot: d", "depot: d, route: r"), NOW))
+        .isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(choice(RESCANS.replace("scan", "dispatch"), NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
+  void aSelectionReadsTheStoreOnlyForAHistoryThatIsThere() {
+    assertThat(choice(DELIVERIES, NOW - 12 * HOUR)).isEqualTo(LocalWork.AT_DEPOTS);
+    fleet.deploy("missing", example("missing"));
+    assertThat(choice(DELIVERIES, NOW - 12 * HOUR)).isEqualTo(LocalWork.ALL_ON_SHARDS);
+    assertThat(choice(DELIVERIES, NOW - 30 * HOUR)).isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(choice(DELIVERIES, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(choice(DELIVERIES.replace("status", "route"), NOW - 12 * HOUR))
+        .isEqualTo(LocalWork.AT_DEPOTS);
+  }
+
+  private LocalWork choice(String rules, long start) {
+    var scans =
+        new StreamProfile(0, 4_000_000, 1_000_000, 24, NOW, 1_000, List.of(1_000, 1, 1_000, 10, 5));
+    var profile =
+        new FleetProfile(
+            new TreeMap<>(Map.of("d000", new DepotProfile(1L << 30, List.of(scans)))),
+            1,
+            1L << 40,
+            1L << 40,
+            fleet.tally("t0").node().profile(Lane.NORMAL).room());
+    return LocalWorkChoice.choose(
+        profile,
+        stored.in(profile),
+        where -> {
+          CompiledProgram compiled =
+              CompiledProgram.compile(
+                      SCHEMA,
+                      new Layout.Fleet(2, where),
+                      new Source("p", OUT + rules),
+                      StartPoint.at(start))
+                  .orElseThrow();
+          Plan plan = compiled.plan().decode(SCHEMA).orElseThrow();
+          return Optional.of(
+              new LocalWorkChoice.Option(
+                  plan,
+                  compiled,
+                  Estimator.estimate(
+                      fleet.genesis(), profile, CostConstants.DEFAULT, plan, compiled.lookBack())));
+        });
+  }
+}
