@@ -77,11 +77,11 @@ final class Refutations {
   /** Sums of numbers wrap around, but sums of times do not. */
   private static boolean risesWith(Variable result, Term term) {
     return term.equals(result)
-        || (term instanceof Term.Call(Functor functor, List<Term> operands, Type type)
-            && type == Type.TIME
-            && (functor == Functor.ADD || functor == Functor.SUBTRACT)
-            && operands.getFirst().equals(result)
-            && !Variables.of(operands.getLast()).contains(result));
+        || (term instanceof Term.Call sum
+            && (sum.functor() == Functor.ADD || sum.functor() == Functor.SUBTRACT)
+            && sum.sumsTimes()
+            && sum.arguments().getFirst().equals(result)
+            && !Variables.of(sum.arguments().getLast()).contains(result));
   }
 
   /** True of a negation, and of a count that must be zero. */

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.arrange.RetentionLag;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
@@ -216,9 +217,10 @@ public final class Placement {
         .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED);
   }
 
+  /** Rows that all go at one time, as at the end of a stretch, pile up until then. */
   private static boolean forgets(Table table) {
     return Stream.concat(table.complete().stream(), table.spent().stream())
-        .noneMatch(wait -> wait.through().isEmpty());
+        .noneMatch(wait -> Variables.ofTerms(wait.through()).isEmpty());
   }
 
   private static Stream<Table> tablesNamed(String name, Stage stage) {
