@@ -3,10 +3,8 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Grouping;
 import dev.tallymark.node.link.ProgramSet;
-import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Mostly;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
@@ -39,6 +37,7 @@ final class DepotCuts {
   }
 
   private final IntSupplier knownStreams;
+  private final CloseTable closes = new CloseTable();
   private Grouping[] groupings = new Grouping[0];
 
   /** The programs that some depot lists, and the peers of each. */
@@ -55,12 +54,12 @@ final class DepotCuts {
   /** The coverages are in the order of the roster, and {@code writtenOff} has positions in it. */
   Mostly<Cut> of(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
     regroup(coverages);
-    var closes = new Closes(roster, coverages, writtenOff);
-    Cut usual = closes.cutOf(new int[coverages.size()]);
+    closes.update(coverages, writtenOff, knownStreams.getAsInt());
+    Cut usual = closes.cutOf(roster, new int[coverages.size()]);
     var equal = new HashMap<Cut, Cut>();
     equal.put(usual, usual);
     for (Peers some : distinct) {
-      some.cut = equal.computeIfAbsent(closes.cutOf(some.groups), made -> made);
+      some.cut = equal.computeIfAbsent(closes.cutOf(roster, some.groups), made -> made);
     }
     ProgramSet.Cursor cursor = programs.cursor();
     return Mostly.listing(usual, programs, id -> cursor.has(id) ? peers[cursor.index()].cut : null);
@@ -143,66 +142,5 @@ final class DepotCuts {
     }
     distinct = kept;
     reindex(programs.filter(program -> !peers[programs.search(program)].equals(usual)));
-  }
-
-  /** The closes of every group at every depot, in flat arrays that all the cuts are copied from. */
-  private final class Closes {
-    private final Roster roster;
-    private final int[] firstSlots;
-    private final long[] horizons;
-    private final int streams;
-    private final long[][] through;
-
-    Closes(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
-      this.roster = roster;
-      firstSlots = new int[coverages.size()];
-      var slots = new ArrayList<Reach>();
-      var closedForEver = new BitSet();
-      for (int depot = 0; depot < firstSlots.length; depot++) {
-        firstSlots[depot] = slots.size();
-        slots.add(coverages.get(depot).usual());
-        slots.addAll(coverages.get(depot).places());
-        closedForEver.set(firstSlots[depot], slots.size(), writtenOff.get(depot));
-      }
-      // A stream that only a depot has heard of can still bring ticks, unless it is closed too.
-      int most = knownStreams.getAsInt();
-      for (Reach slot : slots) {
-        most = Math.max(most, slot.marks().size());
-      }
-      streams = most;
-      through = new long[streams][];
-      horizons = new long[slots.size()];
-      Arrays.setAll(horizons, slot -> slots.get(slot).horizon());
-      for (int stream = 0; stream < streams; stream++) {
-        long[] row = new long[slots.size()];
-        for (int slot = 0; slot < row.length; slot++) {
-          row[slot] =
-              closedForEver.get(slot) ? Time.FOR_EVER : slots.get(slot).mark(stream).through();
-        }
-        through[stream] =
-            stream > 0 && Arrays.equals(row, through[stream - 1]) ? through[stream - 1] : row;
-      }
-    }
-
-    Cut cutOf(int[] groups) {
-      long horizon = Time.NEVER;
-      for (int depot = 0; depot < groups.length; depot++) {
-        horizon = Math.max(horizon, horizons[firstSlots[depot] + groups[depot]]);
-      }
-      long[][] rows = new long[streams][];
-      for (int stream = 0; stream < streams; stream++) {
-        boolean asBefore = stream > 0 && through[stream] == through[stream - 1];
-        rows[stream] = asBefore ? rows[stream - 1] : rowOf(through[stream], groups);
-      }
-      return new Cut(roster, horizon, rows);
-    }
-
-    private long[] rowOf(long[] bySlot, int[] groups) {
-      long[] row = new long[groups.length];
-      for (int depot = 0; depot < row.length; depot++) {
-        row[depot] = bySlot[firstSlots[depot] + groups[depot]];
-      }
-      return row;
-    }
   }
 }

@@ -112,7 +112,7 @@ final class ProgramCuts {
   }
 
   boolean isWrittenOff(String depot) {
-    return writtenOff.contains(depot);
+    return !writtenOff.isEmpty() && writtenOff.contains(depot);
   }
 
   void stop() {

@@ -135,6 +135,7 @@ public final class Twin {
   private final Queue<Runnable> leaving = new ConcurrentLinkedQueue<>();
 
   private Fleet fleet;
+  private boolean isOnWallClock;
 
   private ProgramSet programs = ProgramSet.NONE;
 
@@ -178,7 +179,7 @@ public final class Twin {
     shard = place.shard();
     lane = place.lane();
     this.genesis = genesis;
-    this.fleet = fleet;
+    setFleet(fleet);
     var founders = new Roster(genesis.fleet().sites().keySet());
     neighbours = new Neighbours(fleet.shards().size(), founders);
     statements = new Statements(founders);
@@ -197,7 +198,7 @@ public final class Twin {
             new FromDepots());
 
     inbox = new Inbox(host, place, new FromShards());
-    BooleanSupplier closesByClock = () -> ClosingClock.allowanceOf(this.fleet, genesis).isPresent();
+    BooleanSupplier closesByClock = () -> isOnWallClock;
     evaluations =
         new Evaluations(
             plans,
@@ -267,6 +268,11 @@ public final class Twin {
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
+  private void setFleet(Fleet newer) {
+    fleet = newer;
+    isOnWallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
+  }
+
   private void handOnUndefinedResults(Fleet newer) {
     for (Deployment run : fleet.programsNotIn(newer)) {
       long count = newer.hasRemoved(run.id()) ? readings().ofRun(run.id()).undefinedResults() : 0;
@@ -286,7 +292,7 @@ public final class Twin {
     boolean knewItsPrograms = hasFollowed && isConfirmed.test(fleet.version());
     hasFollowed = true;
     handOnUndefinedResults(newer);
-    fleet = newer;
+    setFleet(newer);
     evaluations.follow(fleet);
     if (knewItsPrograms && !evaluations.ids().without(programs).isEmpty()) {
       established.limitTo(programs);
