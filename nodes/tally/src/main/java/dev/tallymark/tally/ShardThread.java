@@ -45,7 +45,7 @@ final class ShardThread {
    */
   private static final long MILLIS_A_DEPOT = 5;
 
-  /** A burst has ended if no change comes for this long after the wait. */
+  /** A burst has ended if no change comes for this long after the wait, or for the longest wait. */
   private static final long QUIET_MILLIS = 1_000;
 
   private static final long LONGEST_FOLLOW_MILLIS = 3_000;
@@ -179,7 +179,9 @@ final class ShardThread {
     long longest =
         Math.clamp(own.sites().size() * MILLIS_A_DEPOT, BURST_MILLIS, LONGEST_FOLLOW_MILLIS);
     followMillis =
-        now > followDue + QUIET_MILLIS ? FOLLOW_MILLIS : Math.min(2 * followMillis, longest);
+        now > followDue + Math.min(QUIET_MILLIS, longest)
+            ? FOLLOW_MILLIS
+            : Math.min(2 * followMillis, longest);
     followDue = now + followMillis;
   }
 }
