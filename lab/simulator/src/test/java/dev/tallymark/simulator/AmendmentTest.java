@@ -16,6 +16,7 @@ import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** A change of programs amends the depots' flows in place. */
@@ -32,11 +33,7 @@ class AmendmentTest {
 
   @Test
   void aDeployOrARemovalOpensNoFlowAndNamesNoOtherProgram() {
-    var replies = new ArrayList<Reply>();
-    fleet
-        .world
-        .network()
-        .lose(message -> replyIn(message).filter(it -> !replies.add(it)).isPresent());
+    List<Reply> replies = tapReplies(fleet);
     fleet.scan("lost", "d000", 1, "arrive");
     Deployment missing = fleet.deploy("missing", example("missing"));
     fleet.close(30 * HOUR, "d000");
@@ -85,6 +82,33 @@ class AmendmentTest {
 
     fleet.catalog.setCutOff("t0", false);
     assertThat(fleet.answers("t0", added)).containsExactly(List.of("P"));
+  }
+
+  @Test
+  void aDepotWhoseFactsHaveExpiredAdmitsAProgramThatItHearsOfLate() {
+    var aged = new ScriptedFleet(1, 2, 1);
+    aged.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    aged.deploy("running", SEEN.formatted("arrive"));
+    aged.scan("old", "d000", 1, "depart");
+    aged.close(5 * HOUR, "d000");
+    aged.world.run(45_000);
+    assertThat(aged.member("d000-a").node().log().start()).isPositive();
+    aged.scan("P", "d000", 6 * HOUR, "depart");
+
+    List<Reply> replies = tapReplies(aged);
+    aged.catalog.setCutOff("d000-a", true);
+    aged.catalog.apply(new Change.AddProgram("added", SEEN.formatted("depart"), 4 * HOUR, true));
+    Deployment added = requireNonNull(aged.catalog.fleet().programs().get("added"));
+    assertThat(aged.answers("t0", added)).isEmpty();
+    aged.catalog.setCutOff("d000-a", false);
+    assertThat(aged.answers("t0", added)).containsExactly(List.of("P"));
+    assertThat(replies).noneMatch(Reply.Open.class::isInstance);
+  }
+
+  private static List<Reply> tapReplies(ScriptedFleet tapped) {
+    var replies = new ArrayList<Reply>();
+    tapped.world.network().tap(message -> replyIn(message).ifPresent(replies::add));
+    return replies;
   }
 
   private static Optional<Reply> replyIn(Envelope message) {

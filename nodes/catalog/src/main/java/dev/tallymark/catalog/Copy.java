@@ -13,6 +13,7 @@ import dev.tallymark.seal.Out;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Copy {
   private final Optional<String> tally;
 
   private final Deque<Delta> recent = new ArrayDeque<>();
+  private final Map<String, Delta> recentByItem = new HashMap<>();
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
   private final SourceItems sources;
   private Fleet fleet;
@@ -198,13 +200,18 @@ final class Copy {
     save(sources.advance(delta, fleet, next));
     if (delta.isWhole()) {
       recent.clear();
+      recentByItem.clear();
     } else {
       // Only an item's last value is ever sent, and a program with a long history is megabytes.
-      recent.forEach(older -> older.items().keySet().removeAll(delta.items().keySet()));
       // The part that overlaps what came before is kept too, which does no harm.
       recent.add(new Delta(version(), delta.to(), new TreeMap<>(delta.items())));
+      for (String item : delta.items().keySet()) {
+        if (recentByItem.put(item, recent.getLast()) instanceof Delta older) {
+          older.items().remove(item);
+        }
+      }
       if (recent.size() > deltasKept) {
-        recent.removeFirst();
+        recent.removeFirst().items().keySet().forEach(recentByItem::remove);
       }
     }
     fleet = next;

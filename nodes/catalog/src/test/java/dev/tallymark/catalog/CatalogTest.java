@@ -207,6 +207,23 @@ class CatalogTest {
   }
 
   @Test
+  void aReplicaHearsOfABurstOfDeploysSeldomButOfARemovalAtOnce() {
+    var cluster = new Cluster(6, 1, 1);
+    cluster.commit(add("first"));
+    cluster.world.run(30_000);
+    String replica = cluster.depots.get(1).name();
+    int[] sent = {0};
+    cluster.world.network().tap(message -> sent[0] += message.to().equals(replica) ? 1 : 0);
+    for (int i = 0; i < 500; i++) {
+      cluster.commit(add("p" + i));
+      cluster.world.run(20);
+    }
+    assertThat(sent[0]).isLessThan(25);
+    cluster.commit(new Change.RemoveProgram(1));
+    assertThat(cluster.agreesWithin(100)).isTrue();
+  }
+
+  @Test
   void snapshotsBoundTheLogAndReachAVoterThatWasCutOff() {
     var cluster = new Cluster(7, 3, 1);
     cluster.commit(add("first"));
