@@ -174,7 +174,7 @@ class SharedArrangementTest {
         .toList();
   }
 
-  private static Stream<Item> itemsFromDepot(Envelope message) {
+  static Stream<Item> itemsFromDepot(Envelope message) {
     var in = new In(message.body());
     return Route.read(in).from() == Route.DEPOT && Forward.read(in) instanceof Forward.Data data
         ? Item.readAll(Squeeze.unpack(data.body())).stream()

@@ -27,6 +27,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Out;
@@ -122,9 +123,15 @@ final class Extracted {
   byte[] of(List<Fact> facts, List<RowOrder.Wanted> arrangements, long position) {
     List<Out> rows = arrangements.stream().map(_ -> new Out()).toList();
     int[] counts = new int[rows.size()];
+    List<RowMatcher> matchers =
+        arrangements.stream()
+            .map(one -> new RowMatcher(one.selection().filters(), column -> column))
+            .toList();
     for (Fact fact : facts) {
       List<Object> values = fact.values();
       byte[] encoded = Values.encode(values);
+      int[] starts = new int[values.size() + 1];
+      var _ = Values.locate(encoded, 0, encoded.length, starts);
       int stream = schema.streamNumber(fact.stream());
       byte[] blinded =
           blinder.blind(encoded, schema.streams().get(stream).columnsWith(Column.Role.BLINDED));
@@ -132,7 +139,9 @@ final class Extracted {
       for (int i = 0; i < counts.length; i++) {
         RowOrder.Wanted wanted = arrangements.get(i);
         if (clock >= wanted.since()
-            && project(stream, values, blinded, wanted.spec(), rows.get(i))) {
+            && wanted.spec().stream() == stream
+            && matchers.get(i).passes(encoded, starts, clock)) {
+          project(values, blinded, wanted.spec(), rows.get(i));
           counts[i]++;
         }
       }
@@ -161,13 +170,7 @@ final class Extracted {
     return out.toBytes();
   }
 
-  private static boolean project(
-      int stream, List<Object> values, byte[] encoded, ArrangementSpec spec, Out out) {
-    if (spec.stream() != stream
-        || !spec.guards().stream()
-            .allMatch(guard -> guard.value().equals(values.get(guard.column())))) {
-      return false;
-    }
+  private static void project(List<Object> values, byte[] encoded, ArrangementSpec spec, Out out) {
     for (int column : spec.columns()) {
       int from = Values.offset(encoded, column);
       out.raw(encoded, from, Values.offset(encoded, column + 1) - from);
@@ -178,7 +181,6 @@ final class Extracted {
       String text = new String(utf8, part.from(), part.to() - part.from(), UTF_8);
       Values.writeNumber(out, text.equals(flag.text()) ? 1 : 0);
     }
-    return true;
   }
 
   private static Guard guardOf(Literal.Atom atom) {

@@ -171,9 +171,7 @@ public final class SharingCosts {
     List<Item> items = Item.readAll(body);
     RowIntake intake = arrangements.intake();
     intake.take("", items);
-    while (intake.hasHistory()) {
-      intake.appendHistory(0);
-    }
+
     for (Item item : items) {
       if (item instanceof Item.Shared shared) {
         extracts.take(shared);

@@ -7,6 +7,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Schema;
@@ -165,7 +166,9 @@ public final class FeedCost {
         "rows of " + rows.arrangements().size() + " arrangements",
         log.closedFacts(),
         () ->
-            await(() -> twins.open(Route.LIVE, order(List.of(), Coverage.nothing(), rows), skew)));
+            await(
+                () ->
+                    twins.open(Long.MAX_VALUE, order(List.of(), Coverage.nothing(), rows), skew)));
 
     var cohorts = new TreeMap<Integer, List<Deployment>>();
     for (Deployment program : workload.programs().values()) {

@@ -71,11 +71,10 @@ record FeedWorkload(SortedMap<String, Deployment> programs, List<RowOrder.Wanted
       RowOrder.Wanted held = arrangements.get(id);
       if (held.spec().hasSameRows(spec) || held.spec().covers(spec)) {
         ArrangementSpec both = held.spec().withColumnsOf(spec);
-        arrangements.set(
-            id, new RowOrder.Wanted(id, both, Math.min(since, held.since()), Time.FOR_EVER));
+        arrangements.set(id, new RowOrder.Wanted(id, both, Math.min(since, held.since())));
         return;
       }
     }
-    arrangements.add(new RowOrder.Wanted(arrangements.size(), spec, since, Time.FOR_EVER));
+    arrangements.add(new RowOrder.Wanted(arrangements.size(), spec, since));
   }
 }

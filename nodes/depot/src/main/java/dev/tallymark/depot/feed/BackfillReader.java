@@ -10,26 +10,29 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over the log for a cohort: the programs of one twin that are far behind. It starts where
- * the last of them is, picks the others up on its way, and ends at the end of the log. Each extract
- * comes from the {@link ExtractSpool}, and is sent once, however many members have it.
+ * One pass over the log for some programs or arrangements of one twin that are far behind. It
+ * starts where the last of them is, picks the others up on its way, and ends at the end of the log.
+ * Rows and extracts come from the {@link HistorySpool}. An extract is sent once, however many
+ * members have it.
  *
  * <p>The flow has a window of its own, so the pass goes exactly as fast as the twin takes it.
  */
@@ -69,12 +72,16 @@ final class BackfillReader implements Outlink.Cursor {
     }
   }
 
+  /** The twin has the arrangement's rows of the entries before {@code from}. */
+  private record Arrangement(long id, RowProjection rows, long from) {}
+
   private FlowTraffic traffic = FlowTraffic.uncollected();
   private final CommittedLog log;
   private final Parts parts;
   private final int shard;
   private final LongConsumer again;
-  private final SpoolCursor extracts;
+  private final HistoryCursor history;
+  private final List<Arrangement> arrangements = new ArrayList<>();
 
   /** The members that the pass has not reached yet, the nearest first. */
   private final Deque<Member> ahead = new ArrayDeque<>();
@@ -121,10 +128,26 @@ final class BackfillReader implements Outlink.Cursor {
     }
     members.sort(Comparator.comparingLong(member -> member.from));
     ahead.addAll(members);
-    position = members.isEmpty() ? passed : Math.min(passed, members.getFirst().from);
+    var wants = new ArrayList<HistoryCursor.Want>();
+    for (Member member : members) {
+      for (Program.Read read : member.program.reads()) {
+        wants.add(new HistoryCursor.Want(read.extract, member.program.since(), member.from));
+      }
+    }
+    for (RowOrder.Wanted wanted : order.rows().arrangements()) {
+      long from = RowFeed.firstFor(wanted, order.rows().have(), log, log::firstFor);
+      var one = new Arrangement(wanted.id(), parts.works().projections().of(wanted), from);
+      arrangements.add(one);
+      wants.add(new HistoryCursor.Want(one.rows, wanted.since(), from));
+    }
+    position =
+        LongStream.concat(
+                members.stream().mapToLong(one -> one.from),
+                arrangements.stream().mapToLong(Arrangement::from))
+            .reduce(passed, Math::min);
     end = passed;
-    extracts = new SpoolCursor(parts, shard, position);
-    tellWants();
+    history = new HistoryCursor(parts.works(), parts.spool(), shard, position);
+    history.want(wants);
   }
 
   /** The depot no longer runs the program, so it must not be sealed any further (I3). */
@@ -159,7 +182,7 @@ final class BackfillReader implements Outlink.Cursor {
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(flow, writer, fuel)) {
       position = nextOfUse();
       long passed = parts.dispatcher().passed();
-      end = passed - end > NEAR_ENTRIES ? passed : end;
+      end = passed - end > NEAR_ENTRIES ? passed : Math.max(end, history.readThrough());
     }
     sentSinceSeal |= writer.hasSent();
     ended = position >= end;
@@ -179,12 +202,12 @@ final class BackfillReader implements Outlink.Cursor {
 
   /** It will not be filled again. */
   void close() {
-    extracts.close();
+    history.close();
   }
 
   /** The first entry after the current one from which a member may derive something. */
   private long nextOfUse() {
-    long next = Math.min(end, extracts.nextAfter(position));
+    long next = Math.min(end, history.nextAfter(position));
     next = ahead.isEmpty() ? next : Math.min(next, ahead.getFirst().from);
     for (Member member : stateful) {
       next = Math.min(next, member.quietUntil);
@@ -203,10 +226,10 @@ final class BackfillReader implements Outlink.Cursor {
       }
     }
     fuel.spend(Fuel.A_READ + stateful.size());
-    if (!extracts.isReady(position, end, fuel) || !sendHeavy(flow, writer, fuel)) {
+    if (!history.isReady(position, end, fuel) || !sendHeavy(flow, writer, fuel)) {
       return false;
     }
-    extracts.send(position, writer, fuel);
+    history.read(position, fuel, new Sender(writer));
     for (Member member : stateful) {
       if (member.quietUntil <= position) {
         send(requireNonNull(member.program.stateful()).derivations().at(position, fuel), writer);
@@ -227,7 +250,7 @@ final class BackfillReader implements Outlink.Cursor {
 
   /** Sends what the members derive alone, with the extracts that are too heavy to share. */
   private boolean sendHeavy(Outflow flow, FlowWriter writer, Fuel fuel) {
-    BitSet heavy = extracts.heavyAt(position);
+    Set<Selector> heavy = history.leftToReadersAt(position);
     if (heavy.isEmpty() || !(log.read(position) instanceof Entry.Facts facts)) {
       return true;
     }
@@ -261,9 +284,9 @@ final class BackfillReader implements Outlink.Cursor {
     return sent;
   }
 
-  private boolean deriveAlone(Member member, BitSet heavy, Entry.Facts facts, Fuel fuel) {
+  private boolean deriveAlone(Member member, Set<Selector> heavy, Entry.Facts facts, Fuel fuel) {
     for (Program.Read read : member.program.reads()) {
-      if (heavy.get(read.extract.slot())
+      if (heavy.contains(read.extract)
           && read.extract.guard().reads(facts.stream())
           && !member.alone.containsKey(read)) {
         Optional<Derivation> derived = member.program.alone(read).at(position, facts, fuel);
@@ -298,19 +321,11 @@ final class BackfillReader implements Outlink.Cursor {
     left.put(program, Sealer.reach(log, position));
     riding.remove(program);
     stateful.removeIf(member -> member.program.id() == program);
-    tellWants();
-  }
-
-  private void tellWants() {
-    var wants = new ArrayList<SpoolCursor.Want>();
-    Stream.concat(riding.values().stream(), ahead.stream())
-        .forEach(
-            member ->
-                member
-                    .program
-                    .reads()
-                    .forEach(read -> wants.add(new SpoolCursor.Want(read, member.from))));
-    extracts.want(wants);
+    Stream<Selector> extracts =
+        Stream.concat(riding.values().stream(), ahead.stream())
+            .flatMap(member -> member.program.reads().stream())
+            .map(read -> read.extract);
+    history.retain(Stream.concat(extracts, arrangements.stream().map(Arrangement::rows)));
   }
 
   /**
@@ -337,5 +352,30 @@ final class BackfillReader implements Outlink.Cursor {
 
   private void send(Derivation derivation, FlowWriter writer) {
     derivation.toShard(shard).forEach(writer::addAll);
+  }
+
+  private final class Sender implements HistoryCursor.Reader {
+    private final FlowWriter writer;
+
+    Sender(FlowWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void take(Selector selector, SharedBlock block) {
+      if (selector instanceof SharedExtract) {
+        writer.add(block);
+      }
+      for (Arrangement one : arrangements) {
+        if (one.rows.equals(selector) && one.from < history.readThrough()) {
+          writer.addRows(one.id, position, 0, block.tuples(), block);
+        }
+      }
+    }
+
+    @Override
+    public void countUndefined(HistoryPiece.UndefinedResults results) {
+      parts.extracts().countUndefined(results);
+    }
   }
 }

@@ -56,11 +56,11 @@ final class Dispatcher implements LaggingParts.Owner {
 
   private @Nullable List<DepotClaim.Holding> holding;
 
-  Dispatcher(Works works, Runnable again) {
+  Dispatcher(Works works, HistorySpool spool, Runnable again) {
     this.works = works;
     log = works.log();
     index = new GuardIndex<>(works.streams());
-    behind = new LaggingParts(works, index, this);
+    behind = new LaggingParts(works, spool, index, this);
     savings = new Savings(works, again);
     passed = log.length();
   }
@@ -130,7 +130,7 @@ final class Dispatcher implements LaggingParts.Owner {
 
   /** The log's start has moved. False if some part cannot go on as it is. */
   boolean outlastExpiry() {
-    behind.forgetPrefetched();
+    behind.leaveSpool();
     return slowest() >= log.start() && all.stream().allMatch(StatefulPart::outlastExpiry);
   }
 

@@ -33,33 +33,6 @@ final class Extracts {
 
   private static final int INDEXES_KEPT = 64;
 
-  /**
-   * Some extracts and their readers as of one generation, for a history worker. It never changes.
-   */
-  static final class Snapshot {
-    private final BitSet slots;
-    private final long generation;
-    private final List<SharedExtract.Readership> readerships;
-
-    private Snapshot(BitSet slots, long generation, List<SharedExtract.Readership> readerships) {
-      this.slots = slots;
-      this.generation = generation;
-      this.readerships = readerships;
-    }
-
-    BitSet slots() {
-      return slots;
-    }
-
-    long generation() {
-      return generation;
-    }
-
-    List<SharedExtract.Readership> readerships() {
-      return readerships;
-    }
-  }
-
   private final Works works;
   private final Map<Form, SharedExtract> byForm = new LinkedHashMap<>();
   private final GuardIndex<SharedExtract> index;
@@ -155,25 +128,9 @@ final class Extracts {
     return generation;
   }
 
-  /** The slots must be in use. */
-  Snapshot snapshot(BitSet slots) {
-    return new Snapshot(
-        (BitSet) slots.clone(),
-        generation,
-        slots.stream().mapToObj(slot -> at(slot).readership()).toList());
-  }
-
-  Guard guardAt(int slot) {
-    return at(slot).guard();
-  }
-
-  void countUndefined(ExtractPiece.UndefinedResults results) {
-    at(results.slot()).countUndefined(results);
-    withUndefined.add(at(results.slot()));
-  }
-
-  private SharedExtract at(int slot) {
-    return Objects.requireNonNull(bySlot.get(slot));
+  void countUndefined(HistoryPiece.UndefinedResults results) {
+    results.extract().countUndefined(results);
+    withUndefined.add(results.extract());
   }
 
   Collection<SharedExtract> withUndefined() {

@@ -326,7 +326,7 @@ final class Feed {
     // A twin may have heard of a stream or a column before this node has. It will ask again.
     return !clashes(twin, order)
         && KeyCheck.passes(cipher, Blinding.of(order.fingerprint()), genesis.schema())
-        && order.rows().arrangements().stream().allMatch(one -> one.spec().isAllowedBy(shared));
+        && order.rows().arrangements().stream().allMatch(one -> one.isAllowedBy(shared));
   }
 
   private byte[] encodedLogEnd() {

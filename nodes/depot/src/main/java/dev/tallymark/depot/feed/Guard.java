@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import java.util.Arrays;
 import java.util.List;
@@ -41,13 +40,6 @@ record Guard(List<Alternative> alternatives) {
       }
       return true;
     }
-  }
-
-  /** What an arrangement asks of a fact. */
-  static Guard of(ArrangementSpec spec) {
-    List<Among> conditions =
-        spec.guards().stream().map(one -> new Among(one.column(), hashOf(one.value()))).toList();
-    return new Guard(List.of(new Alternative(spec.stream(), conditions, List.of())));
   }
 
   /** The hashes of a column that must have this one value. */

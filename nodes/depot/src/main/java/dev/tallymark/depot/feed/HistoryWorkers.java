@@ -18,8 +18,6 @@ import java.util.stream.IntStream;
  * that way, and no depot keeps its live programs waiting. The methods are for the lane's thread.
  */
 final class HistoryWorkers {
-  /** Reading ahead goes by blocks of so many entries. */
-  static final int BLOCK_ENTRIES = 32;
 
   private static final int FEWEST_THREADS = 1;
   private static final int MOST_THREADS = 6;
@@ -89,11 +87,6 @@ final class HistoryWorkers {
       count = countAnew();
     }
     return count;
-  }
-
-  /** Whether it pays to have them read ahead of work that stays on the lane's thread. */
-  boolean readAhead() {
-    return workers.size() > 1 && count() > 1;
   }
 
   private int countAnew() {

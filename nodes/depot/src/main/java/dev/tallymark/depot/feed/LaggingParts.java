@@ -1,7 +1,9 @@
 package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.seal.Cut;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,10 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The stateful parts that are behind the {@link Dispatcher}. Those at one position share a pass
- * over the log.
+ * over the log, whose old entries the {@link HistorySpool} searches for them.
  *
  * <p>Two passes run in turn. One moves the hindmost parts, which pick the others up on their way,
  * so that a burst of new programs costs about one reading of the log. The other moves the foremost,
@@ -35,29 +38,33 @@ final class LaggingParts {
   /** While they yield, they rest this many times as long as they have worked. */
   private static final int REST_FACTOR = 3;
 
+  /** The newest entries are in memory, and answers wait for them. */
+  private static final int RECENT_ENTRIES = 64;
+
   private final Works works;
   private final GuardIndex<StatefulPart> index;
   private final Owner owner;
   private final DutyCycle duty;
-  private final GuardPrefetch prefetch;
 
   /** Each is either alone, or waits at its position, or is in the middle of a pass's entry. */
   private final Set<StatefulPart> all = new LinkedHashSet<>();
 
   private final LinkedHashSet<StatefulPart> alone = new LinkedHashSet<>();
   private final TreeMap<Long, Set<StatefulPart>> waiting = new TreeMap<>();
-  private final Pass foremost = new Pass(false);
-  private final Pass hindmost = new Pass(true);
-  private final List<Pass> passes = List.of(foremost, hindmost);
+  private final Pass foremost;
+  private final Pass hindmost;
+  private final List<Pass> passes;
   private long turns;
   private boolean yielding;
 
   /** The index has every part of the depot's lane. */
-  LaggingParts(Works works, GuardIndex<StatefulPart> index, Owner owner) {
+  LaggingParts(Works works, HistorySpool spool, GuardIndex<StatefulPart> index, Owner owner) {
     this.works = works;
     this.index = index;
     this.owner = owner;
-    prefetch = new GuardPrefetch(works, all);
+    foremost = new Pass(false, new OldEngineInput(works, spool, all));
+    hindmost = new Pass(true, new OldEngineInput(works, spool, all));
+    passes = List.of(foremost, hindmost);
     duty = new DutyCycle(works.host().clock(), REST_FACTOR);
   }
 
@@ -87,9 +94,9 @@ final class LaggingParts {
     }
   }
 
-  /** The workers' jobs have been cancelled. */
-  void forgetPrefetched() {
-    prefetch.clear();
+  /** The spool has been emptied, or nobody needs it. */
+  void leaveSpool() {
+    passes.forEach(pass -> pass.input.close());
   }
 
   /** Whether a call of {@link #work} could bring any nearer to the end. */
@@ -113,7 +120,7 @@ final class LaggingParts {
   void work(long end, Supplier<Fuel> fuels) {
     long began = works.now();
     if (all.isEmpty()) {
-      prefetch.clear();
+      leaveSpool();
     }
     passes.forEach(pass -> pass.awaitsWorkers = false);
     if (all.isEmpty() || (yielding && duty.isResting())) {
@@ -155,14 +162,19 @@ final class LaggingParts {
   /** Takes the parts at one position through one entry, and then chooses a position again. */
   private final class Pass {
     final boolean fromBehind;
+    final OldEngineInput input;
     final LinkedHashSet<StatefulPart> woken = new LinkedHashSet<>();
     Set<StatefulPart> members = new LinkedHashSet<>();
     long position;
 
+    /** No fact between its position and this entry concerns the members. */
+    long quietUntil;
+
     /** Whether its last turn ended because its next entry is being read on another thread. */
     boolean awaitsWorkers;
 
-    Pass(boolean fromBehind) {
+    Pass(boolean fromBehind, OldEngineInput input) {
+      this.input = input;
       this.fromBehind = fromBehind;
     }
 
@@ -171,13 +183,20 @@ final class LaggingParts {
       while (fuel.isLeft() && (!members.isEmpty() || (mayBegin && !waiting.isEmpty()))) {
         if (members.isEmpty()) {
           var group = fromBehind ? waiting.firstEntry() : waiting.lastEntry();
-          awaitsWorkers =
-              group.getValue().size() > 1 && prefetch.awaits(group.getKey(), end, group.getValue());
+          boolean old = group.getKey() + RECENT_ENTRIES <= end;
+          awaitsWorkers = old && !input.isReady(group.getKey(), end, group.getValue(), fuel);
           if (awaitsWorkers) {
             return;
           }
-          waiting.remove(group.getKey());
-          begin(group, end, fuel);
+          position = group.getKey();
+          members = group.getValue();
+          waiting.remove(position);
+          fuel.spend(Fuel.A_READ + members.size() / 4);
+          if (old) {
+            beginOld(fuel);
+          } else {
+            beginRecent(fuel);
+          }
         } else if (!woken.isEmpty()) {
           StatefulPart part = woken.removeFirst();
           owner.run(part, position + 1, fuel);
@@ -191,36 +210,46 @@ final class LaggingParts {
       }
     }
 
-    private void begin(Map.Entry<Long, Set<StatefulPart>> group, long end, Fuel fuel) {
-      position = group.getKey();
-      if (group.getValue().size() == 1) {
-        // Its own guard is cheaper than the index of all. It stops where it finds company.
-        StatefulPart part = group.getValue().iterator().next();
-        owner.run(part, waiting.higherKey(position) instanceof Long next ? next : end, fuel);
-        file(part, end);
-        fuel.spend(1);
+    private void beginOld(Fuel fuel) {
+      quietUntil = input.next();
+      if (input.matches().isEmpty()) {
+        awaitingBefore(position + 1).forEach(woken::add);
         return;
       }
-      members = group.getValue();
-      fuel.spend(Fuel.A_READ + members.size() / 4);
-      GuardPrefetch.Selection selected = prefetch.take(position, members);
-      switch (selected == null ? works.log().read(position) : works.log().peek(position)) {
-        case Entry.Facts _ when selected != null -> selected.byPart().forEach(this::offerAll);
+      var entry = (Entry.Facts) works.log().read(position);
+      FactBatch batch = FactBatch.of(entry.rows());
+      var fact = new LocatedFact();
+      byte[][] copies = new byte[batch.size()][];
+      for (Map.Entry<StatefulPart, BitSet> match : input.matches().entrySet()) {
+        BitSet rows = match.getValue();
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+          if (copies[row] == null) {
+            fact.open(batch, row, works.added().get(entry.stream()));
+            copies[row] = fact.toBytes();
+            fuel.spend(1);
+          }
+          offer(match.getKey(), copies[row]);
+        }
+      }
+    }
+
+    private void beginRecent(Fuel fuel) {
+      quietUntil = position + 1;
+      switch (works.log().read(position)) {
         case Entry.Facts facts ->
             index.findAll(facts, works.added().get(facts.stream()), this::offer, fuel);
-        case Entry.Close(var marks) -> {
-          Cut cut = works.cut(marks);
-          members.stream().filter(part -> part.awaits(cut)).forEach(woken::add);
-        }
+        case Entry.Close _ -> awaitingBefore(position + 1).forEach(woken::add);
         default -> {}
       }
     }
 
-    private void offerAll(StatefulPart part, List<byte[]> facts) {
-      if (members.contains(part)) {
-        woken.add(part);
-        facts.forEach(part::offer);
+    /** The members that a close before this entry gives work. */
+    private Stream<StatefulPart> awaitingBefore(long entry) {
+      if (members.stream().noneMatch(StatefulPart::hasEngine)) {
+        return Stream.empty();
       }
+      Cut cut = works.cut(works.log().prefix(entry).marks());
+      return members.stream().filter(part -> part.awaits(cut));
     }
 
     private void offer(StatefulPart part, byte[] fact) {
@@ -231,11 +260,14 @@ final class LaggingParts {
     }
 
     private void finish(long end) {
+      long next = Math.min(quietUntil, waiting.higherKey(position) instanceof Long met ? met : end);
+      long to =
+          next > position + 1 && awaitingBefore(next).findAny().isEmpty() ? next : position + 1;
       Set<StatefulPart> moved = members;
       members = new LinkedHashSet<>();
-      moved.forEach(part -> part.wakeAt(position + 1));
-      if (position + 1 < end && !waiting.containsKey(position + 1)) {
-        waiting.put(position + 1, moved);
+      moved.forEach(part -> part.wakeAt(to));
+      if (to < end && !waiting.containsKey(to)) {
+        waiting.put(to, moved);
       } else {
         moved.forEach(part -> file(part, end));
       }

@@ -7,6 +7,8 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.query.Substring;
+import dev.tallymark.engine.token.Blinder;
+import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -86,9 +88,19 @@ final class LocatedFact {
     return hashes[column];
   }
 
-  /** Whether the column has this encoded value. */
-  boolean has(int column, byte[] value) {
-    return Arrays.equals(bytes, starts[column], starts[column + 1], value, 0, value.length);
+  boolean passes(RowMatcher matcher, long clock) {
+    return matcher.passes(bytes, starts, clock);
+  }
+
+  /** Of the column's encoded value. */
+  int length(int column) {
+    return starts[column + 1] - starts[column];
+  }
+
+  /** See {@link Blinder#putToken}. */
+  int blind(int column, Blinder blinder, byte[] target) {
+    int length = Values.symbolLength(bytes, starts[column]);
+    return blinder.putToken(bytes, starts[column + 1] - length, length, target);
   }
 
   /** Whether that part of the symbol in the flag's column is this text. */

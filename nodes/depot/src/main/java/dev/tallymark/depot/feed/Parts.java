@@ -59,7 +59,7 @@ final class Parts {
   private final LongConsumer lost;
   private final Kennel kennel;
   private final Extracts extracts;
-  private final ExtractSpool spool;
+  private final HistorySpool spool;
   private final CostlyPrograms costly;
   private final Carries carries;
   private final DerivationGuard derivationGuard;
@@ -91,13 +91,13 @@ final class Parts {
     this.lost = lost;
     this.kennel = kennel;
     extracts = new Extracts(works);
-    spool = new ExtractSpool(works, extracts);
+    spool = new HistorySpool(works);
     costly = new CostlyPrograms(works.host().clock(), extracts, running.values());
     carries = new Carries(works);
     loneEntries = new LoneEntries(kennel);
     derivationGuard =
         new DerivationGuard(works.host().clock(), works.host().disk().scratch(), works.lane());
-    dispatcher = new Dispatcher(works, again);
+    dispatcher = new Dispatcher(works, spool, again);
   }
 
   /** Null if the program is unknown here, removed or suspended. */
@@ -155,7 +155,7 @@ final class Parts {
     return extracts;
   }
 
-  ExtractSpool spool() {
+  HistorySpool spool() {
     return spool;
   }
 

@@ -26,13 +26,9 @@ final class Program implements Berth {
     final int send;
     final SharedExtract extract;
 
-    /** The generation of the extracts that first knew of this reader. */
-    final long generation;
-
     private @Nullable StatelessPart alone;
 
-    Read(int send, SharedExtract extract, long generation) {
-      this.generation = generation;
+    Read(int send, SharedExtract extract) {
       this.send = send;
       this.extract = extract;
     }
@@ -58,9 +54,7 @@ final class Program implements Berth {
       parts
           .extracts()
           .add(extract.form(), this)
-          .ifPresent(
-              shared ->
-                  possible.add(new Read(extract.send(), shared, parts.extracts().generation())));
+          .ifPresent(shared -> possible.add(new Read(extract.send(), shared)));
     }
     reads = List.copyOf(possible);
     stateful = outline.remainder().flatMap(left -> StatefulPart.of(left, works, this)).orElse(null);

@@ -13,25 +13,27 @@ final class ProjectedRows {
   /** Takes the rows as the facts go by. */
   static final class Builder {
     private final RowProjection projection;
+    private final long since;
     private final @Nullable Out[] rows;
     private final int[] counts;
 
-    Builder(RowProjection projection, int shards) {
+    Builder(RowProjection projection, long since, int shards) {
+      this.since = since;
       this.projection = projection;
       rows = new Out[shards];
       counts = new int[shards];
     }
 
     void offer(OutgoingFact outgoing, long clock) {
-      if (projection.selects(outgoing.stored(), clock)) {
-        int shard = projection.shardOf(outgoing.leaving(), counts.length);
+      if (clock >= since && projection.selects(outgoing.stored(), clock)) {
+        int shard = projection.shardOf(outgoing, counts.length);
         Out out = rows[shard];
         if (out == null) {
           out = new Out();
           rows[shard] = out;
         }
-        projection.write(outgoing.leaving(), out);
-        projection.writeFlags(outgoing.stored(), out);
+        projection.write(outgoing, out);
+
         counts[shard]++;
       }
     }
@@ -74,15 +76,6 @@ final class ProjectedRows {
       parts[shard] = null;
       released[shard] = true;
       held--;
-    }
-  }
-
-  /** Compresses the blocks that will be sent compressed by themselves. */
-  void compress(Fuel fuel) {
-    for (Part part : parts) {
-      if (part != null && FlowWriter.sendsApart(part.rows)) {
-        var _ = part.rows.compressed(fuel);
-      }
     }
   }
 

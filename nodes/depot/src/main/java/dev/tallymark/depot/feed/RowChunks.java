@@ -32,23 +32,33 @@ final class RowChunks {
   static final class Target {
     final long id;
     final RowProjection projection;
+    final long since;
 
     /** Present while a chunk is being projected for it. */
     private ProjectedRows.@Nullable Builder builder;
 
     private @Nullable ProjectedRows rows;
 
-    private Target(long id, RowProjection projection) {
+    private Target(long id, RowProjection projection, long since) {
       this.id = id;
       this.projection = projection;
+      this.since = since;
+    }
+
+    /** For facts with no clock before the least. Its {@code since} counts only if it cuts them. */
+    private Identity identity(long leastClock) {
+      return new Identity(projection, since <= leastClock ? Time.NEVER : since);
     }
   }
+
+  /** Equal identities have equal rows, whichever twins have ordered them. */
+  private record Identity(RowProjection projection, long since) {}
 
   private record ChunkName(int firstFact) {}
 
   /** The rows that some arrangements have of one chunk. */
-  static final class Chunk {
-    final Map<RowProjection.Identity, ProjectedRows> projected = new HashMap<>();
+  private static final class Chunk {
+    final Map<Identity, ProjectedRows> projected = new HashMap<>();
     long leastClock = Time.FOR_EVER;
     int next;
 
@@ -71,59 +81,23 @@ final class RowChunks {
   RowChunks(Works works, int shard) {
     this.works = works;
     this.shard = shard;
-    // A history worker makes one of these on its own thread, from the lane's works.
-    outgoing = new OutgoingFact(works.blinder().copy());
+    outgoing = new OutgoingFact(works.blinder());
     guarded = new GuardIndex<>(works.streams());
   }
 
   Target add(RowOrder.Wanted wanted) {
-    return add(
-        wanted.id(), new RowProjection(works.genesis().schema(), wanted.spec(), wanted.since()));
-  }
-
-  Target add(long id, RowProjection projection) {
-    var target = new Target(id, projection);
+    RowProjection projection = works.projections().of(wanted);
+    var target = new Target(wanted.id(), projection, wanted.since());
     if (projection.isGuarded()) {
-      guarded.add(Guard.of(projection.spec()), target);
+      guarded.add(projection.guard(), target);
     }
     return target;
   }
 
   void remove(Target target) {
     if (target.projection.isGuarded()) {
-      guarded.remove(Guard.of(target.projection.spec()), target);
+      guarded.remove(target.projection.guard(), target);
     }
-  }
-
-  /** Whether a chunk can be sent to these targets without reading the log. */
-  boolean isProjected(long position, int firstFact, List<Target> targets) {
-    if (!(works.unclaimed().find(new ChunkName(firstFact), position) instanceof Chunk chunk)) {
-      return false;
-    }
-    for (Target target : targets) {
-      ProjectedRows rows = chunk.projected.get(target.projection.identity(chunk.leastClock));
-      if (rows == null || !rows.has(shard)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** For a history worker. It touches nothing that belongs to the lane's thread. */
-  Chunk projectAhead(Entry.Facts entry, int firstFact, List<Target> targets, Fuel fuel) {
-    var chunk = new Chunk();
-    project(entry, firstFact, targets, chunk, fuel);
-    chunk.projected.values().forEach(rows -> rows.compress(fuel));
-    return chunk;
-  }
-
-  /** Leaves what a worker has projected where the twins will look for it. */
-  static void keep(Unclaimed unclaimed, long position, int firstFact, Chunk chunk) {
-    var name = new ChunkName(firstFact);
-    if (unclaimed.find(name, position) instanceof Chunk kept) {
-      kept.projected.forEach(chunk.projected::putIfAbsent);
-    }
-    unclaimed.keep(name, position, chunk, chunk.weight());
   }
 
   /**
@@ -138,7 +112,7 @@ final class RowChunks {
     boolean isNew = chunk.projected.isEmpty();
     var lacking = new ArrayList<Target>();
     for (Target target : targets) {
-      target.rows = chunk.projected.get(target.projection.identity(chunk.leastClock));
+      target.rows = chunk.projected.get(target.identity(chunk.leastClock));
       if (target.rows == null || !target.rows.has(shard)) {
         lacking.add(target);
       }
@@ -159,7 +133,7 @@ final class RowChunks {
       target.rows = null;
       rows.release(shard, Math.ceilDiv(unclaimed.twins(), works.shards()));
       if (rows.isSpent()) {
-        chunk.projected.remove(target.projection.identity(chunk.leastClock), rows);
+        chunk.projected.remove(target.identity(chunk.leastClock), rows);
       }
     }
     long bytes = chunk.weight();
@@ -180,7 +154,7 @@ final class RowChunks {
     outgoing.setStream(stream, works.added().get(entry.stream()));
     var unguarded = new ArrayList<ProjectedRows.Builder>();
     for (Target target : targets) {
-      target.builder = new ProjectedRows.Builder(target.projection, works.shards());
+      target.builder = new ProjectedRows.Builder(target.projection, target.since, works.shards());
       if (!target.projection.isGuarded()) {
         unguarded.add(target.builder);
       }
@@ -218,7 +192,7 @@ final class RowChunks {
     for (Target target : targets) {
       target.rows = requireNonNull(target.builder).build();
       target.builder = null;
-      chunk.projected.put(target.projection.identity(chunk.leastClock), target.rows);
+      chunk.projected.put(target.identity(chunk.leastClock), target.rows);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
@@ -19,12 +20,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /**
- * Sends one twin the rows of the arrangements that it has ordered. Each arrangement has a position
- * of its own in the log, and those at one position share a pass over it. The foremost go first, so
- * that a backfill does not hold up live rows.
+ * Sends one twin the live rows of the arrangements that it has ordered. Each arrangement has a
+ * position of its own in the log, and those at one position share a pass over it. One that is far
+ * behind is left where it is, until a {@link BackfillReader} has brought it near.
  */
 final class RowFeed {
   /** What a turn has changed, in ascending order of how soon the flow should be sealed for it. */
@@ -32,22 +34,27 @@ final class RowFeed {
     NONE,
     FACTS,
     OLD_CLOSE,
-    /** It has passed a live close, or reached a limit that only its seal can raise. */
+    /** It has passed a live close. */
     URGENT
   }
 
   private static final long FUEL_PER_ENTRY = 10;
 
+  /** An arrangement that has been fed before is not far behind unless it lacks more facts. */
+  private static final long MOST_LATE_FACTS = 16_384;
+
   private static final class Cursor {
     final long id;
     final RowChunks.Target target;
-    long limit;
     long stop = Time.FOR_EVER;
 
-    Cursor(RowChunks.Target target, long limit) {
+    /** Whether the twin has some of its rows. */
+    boolean isBegun;
+
+    Cursor(RowChunks.Target target, boolean isBegun) {
       id = target.id;
       this.target = target;
-      this.limit = limit;
+      this.isBegun = isBegun;
     }
 
     boolean hasReachedStop(List<Mark> closes) {
@@ -67,17 +74,22 @@ final class RowFeed {
 
   private final CommittedLog log;
   private final RowChunks chunks;
-  private final RowPrefetch prefetch;
-  private final Convoy.Member convoy;
+
   private final TreeMap<Place, List<Cursor>> groups = new TreeMap<>();
+
+  /** The position of each arrangement that is far behind, by its id. */
+  private final TreeMap<Long, Long> stranded = new TreeMap<>();
+
+  /** By position. Every seal names them, and their entries are on the disk. */
+  private final Map<Long, Reach> strandedReaches = new HashMap<>();
+
   private boolean hasStops;
 
   /** No arrangement of the order may be {@link #expired}. */
   RowFeed(Works works, int shard, RowOrder order) {
     log = works.log();
     chunks = new RowChunks(works, shard);
-    prefetch = new RowPrefetch(works);
-    convoy = works.rowConvoy().join();
+
     amend(order, ProgramSet.NONE);
   }
 
@@ -87,18 +99,30 @@ final class RowFeed {
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : joining.arrangements()) {
-      long position = joining.have().of(wanted.id()).position();
-      if (position <= log.start()) {
-        position = Math.max(log.start(), firstFor.computeIfAbsent(wanted.since(), log::firstFor));
+      long first =
+          firstFor(
+              wanted, joining.have(), log, since -> firstFor.computeIfAbsent(since, log::firstFor));
+      long has = joining.have().of(wanted.id()).position();
+      if (stranded.getOrDefault(wanted.id(), -1L) < first) {
+        var ordered = new Place(first, 0);
+        Place place = remove(wanted.id()).filter(own -> own.compareTo(ordered) > 0).orElse(ordered);
+        join(place, List.of(new Cursor(chunks.add(wanted), has > 0)));
       }
-      var ordered = new Place(position, 0);
-      Place place = remove(wanted.id()).filter(own -> own.compareTo(ordered) > 0).orElse(ordered);
-      join(place, List.of(new Cursor(chunks.add(wanted), wanted.limit())));
     }
+  }
+
+  /** The first entry that may have rows which the twin lacks. */
+  static long firstFor(
+      RowOrder.Wanted wanted, Coverage have, CommittedLog log, LongUnaryOperator search) {
+    long position = have.of(wanted.id()).position();
+    return position > log.start()
+        ? position
+        : Math.max(log.start(), search.applyAsLong(wanted.since()));
   }
 
   /** Returns where the arrangement was, if it was here. */
   private Optional<Place> remove(long id) {
+    stranded.remove(id);
     for (Map.Entry<Place, List<Cursor>> group : groups.entrySet()) {
       for (Cursor cursor : group.getValue()) {
         if (cursor.id == id) {
@@ -139,7 +163,7 @@ final class RowFeed {
   void follow(RowPace pace) {
     for (List<Cursor> group : groups.values()) {
       for (Cursor cursor : group) {
-        cursor.limit = Math.max(cursor.limit, pace.limits().getOrDefault(cursor.id, cursor.limit));
+
         cursor.stop = pace.stops().getOrDefault(cursor.id, Time.FOR_EVER);
       }
     }
@@ -147,43 +171,30 @@ final class RowFeed {
   }
 
   boolean isBefore(long position) {
-    return !groups.isEmpty() && groups.firstKey().position < position;
+    return !stranded.isEmpty() || (!groups.isEmpty() && groups.firstKey().position < position);
   }
 
   /**
    * Sends rows of the entries before {@code end}, for as long as fuel and credit last.
    *
-   * @param recent an arrangement before this position is a backfill
+   * @param recent the entries before this one are old
    */
   Progress fill(Outflow flow, FlowWriter writer, Fuel fuel, long end, long recent) {
-    Progress progress = Progress.NONE;
+    Progress progress = leaveBehind(recent, end) ? Progress.URGENT : Progress.NONE;
     Place justReached = null;
-    boolean backfills = false;
     Place place = groups.lowerKey(new Place(end, 0));
     while (place != null && fuel.isLeft()) {
       boolean old = place.position < recent;
       if (old ? !flow.hasRoomToSpare() : !flow.hasRoom()) {
         break;
       }
-      List<Cursor> moving = takeMoving(place, old);
+      List<Cursor> moving = takeMoving(place);
       if (moving.isEmpty()) {
         progress = place.equals(justReached) ? Progress.URGENT : progress;
         place = groups.lowerKey(place);
         continue;
       }
-      if (old && !backfills) {
-        backfills = true;
-        if (convoy.yields(place.position, end)) {
-          join(place, moving);
-          fuel.exhaust();
-          break;
-        }
-      }
-      if (old && awaitsWorkers(place, moving, recent)) {
-        join(place, moving);
-        place = groups.lowerKey(place);
-        continue;
-      }
+      moving.forEach(cursor -> cursor.isBegun = true);
       fuel.spend(old && place.fact == 0 ? Fuel.A_READ : FUEL_PER_ENTRY);
       Entry entry = log.peek(place.position);
       Place next =
@@ -197,16 +208,43 @@ final class RowFeed {
       progress = step.compareTo(progress) > 0 ? step : progress;
       place = next.position < end ? next : groups.lowerKey(new Place(end, 0));
     }
-    if (backfills && place != null && !fuel.isLeft()) {
-      convoy.wantsMore(place.position);
-    } else {
-      convoy.rests();
-    }
     return progress;
   }
 
+  /**
+   * Strands the arrangements that are far behind. One that no fact of this depot can be for goes
+   * straight to the end. Says whether there was any such.
+   */
+  private boolean leaveBehind(long recent, long end) {
+    var empty = new ArrayList<Cursor>(0);
+    SortedMap<Place, List<Cursor>> old = groups.headMap(new Place(Math.min(recent, end), 0));
+    old.forEach(
+        (place, group) -> {
+          boolean isFar = closedFacts(end) - closedFacts(place.position) > MOST_LATE_FACTS;
+          for (Cursor cursor : place.fact == 0 ? List.copyOf(group) : List.<Cursor>of()) {
+            if (cursor.target.projection.guard().passesNothing()) {
+              group.remove(cursor);
+              empty.add(cursor);
+            } else if (isFar || !cursor.isBegun) {
+              group.remove(cursor);
+              chunks.remove(cursor.target);
+              stranded.put(cursor.id, place.position);
+            }
+          }
+        });
+    old.values().removeIf(List::isEmpty);
+    if (!empty.isEmpty()) {
+      join(new Place(end, 0), empty);
+    }
+    return !empty.isEmpty();
+  }
+
+  private long closedFacts(long position) {
+    return log.prefix(position).marks().stream().mapToLong(Mark::count).sum();
+  }
+
   /** {@code usual} is the position that the seal states for whatever it does not list. */
-  RowClaim claim(long usual, long recent) {
+  RowClaim claim(long usual) {
     SortedMap<Long, Reach> elsewhere = new TreeMap<>();
     groups.forEach(
         (place, group) -> {
@@ -215,49 +253,32 @@ final class RowFeed {
             group.forEach(cursor -> elsewhere.put(cursor.id, reach));
           }
         });
-    return new RowClaim(elsewhere, backfilling(recent));
+    stranded.forEach(
+        (id, position) ->
+            elsewhere.put(
+                id, strandedReaches.computeIfAbsent(position, at -> Sealer.reach(log, at))));
+    strandedReaches.keySet().retainAll(stranded.values());
+    return new RowClaim(elsewhere, backfilling());
   }
 
-  List<Long> backfilling(long recent) {
-    return groups.headMap(new Place(recent, 0)).values().stream()
-        .flatMap(List::stream)
-        .map(cursor -> cursor.id)
-        .sorted()
-        .toList();
+  List<Long> backfilling() {
+    return List.copyOf(stranded.keySet());
   }
 
-  /** Removes from a group the cursors that their limits let go on. */
-  private List<Cursor> takeMoving(Place place, boolean old) {
+  /** Removes from a group the cursors that their stops let go on. */
+  private List<Cursor> takeMoving(Place place) {
     List<Cursor> group = requireNonNull(groups.remove(place));
-    if (!old && !hasStops) {
+    if (!hasStops) {
       return group;
     }
-    CommittedLog.Prefix before = log.prefix(place.position);
-    long closed = before.horizon();
-    Predicate<Cursor> isStopped =
-        cursor -> cursor.hasReachedStop(before.marks()) || (old && closed >= cursor.limit);
+    List<Mark> closes = log.prefix(place.position).marks();
+    Predicate<Cursor> isStopped = cursor -> cursor.hasReachedStop(closes);
     List<Cursor> stopped = group.stream().filter(isStopped).toList();
     if (!stopped.isEmpty()) {
       group.removeIf(isStopped);
       join(place, stopped);
     }
     return group;
-  }
-
-  /** Whether the group's next rows are being projected on another thread. */
-  private boolean awaitsWorkers(Place place, List<Cursor> group, long recent) {
-    if (!prefetch.isInUse()) {
-      return false;
-    }
-    List<RowProjection> all = group.stream().map(cursor -> cursor.target.projection).toList();
-    prefetch.approach(place.position, recent, all);
-    if (!(log.peek(place.position) instanceof Entry.Facts facts)) {
-      return false;
-    }
-    List<RowChunks.Target> targets = targetsOf(group, facts.stream());
-    return !targets.isEmpty()
-        && !chunks.isProjected(place.position, place.fact, targets)
-        && prefetch.awaits(place.position, recent, all);
   }
 
   private static List<RowChunks.Target> targetsOf(List<Cursor> group, int stream) {

@@ -47,7 +47,7 @@ final class Sealer {
   private boolean moved;
   private boolean passedPromise;
   private boolean strayPassedPromise;
-  private boolean rowsPassedOldClose;
+
   private boolean pressing;
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
@@ -79,7 +79,7 @@ final class Sealer {
 
   void rowsPassed(RowFeed.Progress progress) {
     moved |= progress != RowFeed.Progress.NONE;
-    rowsPassedOldClose |= progress == RowFeed.Progress.OLD_CLOSE;
+    strayPassedPromise |= progress == RowFeed.Progress.OLD_CLOSE;
     passedPromise |= progress == RowFeed.Progress.URGENT;
     pressing |= progress == RowFeed.Progress.URGENT;
   }
@@ -116,12 +116,11 @@ final class Sealer {
         || passedPromise
         || isConfirmationDue(now)
         || straysAreDue(now)
-        || oldRowsAreDue(now)
         || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
         || (current && !sealed.current())
         || late != sealed.late()
         || !backfilling.equals(sealed.backfilling())
-        || !rows.backfilling(recent).equals(sealed.rows().backfilling())
+        || !rows.backfilling().equals(sealed.rows().backfilling())
         || !suspended.equals(sealed.suspended())
         || holdsOtherwise(sealed, now)) {
       if (parts.dispatcher().begun().size() <= FEW_PARTS || now >= remarksDue) {
@@ -139,7 +138,7 @@ final class Sealer {
               holding,
               suspended,
               undefined,
-              rows.claim(pack.position(), recent),
+              rows.claim(pack.position()),
               amendments);
       // The rows may pass a close a turn before the pack, and that seal is not the pack's.
       if (passedPromise && sealed.coverage().usual().horizon() > tracedClose) {
@@ -151,7 +150,7 @@ final class Sealer {
       moved = false;
       passedPromise = false;
       strayPassedPromise = false;
-      rowsPassedOldClose = false;
+
       flow.seal(codec.encode(sealed, flow.nextSerial(), flow.acknowledgedSerial()), now);
     } else if (moved) {
       // No further entry may come, and a drain waits for the end of the log.
@@ -175,23 +174,6 @@ final class Sealer {
       again.accept(wait);
     }
     return strayPassedPromise && wait <= 0;
-  }
-
-  /**
-   * Rows that reach their limit are sealed at once. The seals on the way only let a twin raise that
-   * early, which matters at a large depot. The others' are spaced by the size of the fleet.
-   */
-  private boolean oldRowsAreDue(long now) {
-    if (!rowsPassedOldClose) {
-      return false;
-    }
-    long spacing =
-        STRAY_MILLIS + (parts.works().workers().readAhead() ? 0 : 2L * parts.depotCount());
-    long wait = rows.isBefore(pack.position()) ? sealedAt + spacing - now : 0;
-    if (wait > 0) {
-      again.accept(wait);
-    }
-    return wait <= 0;
   }
 
   private boolean holdsOtherwise(DepotClaim last, long now) {

@@ -20,7 +20,7 @@ final class SharedBlock {
     this(rows, 0, 0);
   }
 
-  /** A block with so many tuples of one extract. */
+  /** A block with so many tuples of one extract, or so many rows and no extract. */
   SharedBlock(byte[] items, long extract, int tuples) {
     this(items, items.length, false, extract, tuples);
   }

@@ -19,14 +19,11 @@ import org.jspecify.annotations.Nullable;
  * as long as a fact costs less than the fact earns under the smallest quota. For an entry that
  * costs more, each reader evaluates it alone, on its own leash.
  */
-final class SharedExtract {
+final class SharedExtract implements Selector {
   private static final long WORK_A_FACT = 500;
   private static final long OUTPUT_A_FACT = 1_024;
   private static final int TUPLE_OVERHEAD_BYTES = 16;
   private static final int MOST_ENTRIES_UNTRIED = 1_024;
-
-  /** The least and the greatest {@code since} of an extract's readers, at one moment. */
-  record Readership(SharedExtract extract, long earliestSince, long latestSince) {}
 
   /** Its part of the {@link ExtractCosts}. */
   long chargedWork;
@@ -65,13 +62,24 @@ final class SharedExtract {
     return new SharedExtract(worker, slot, form, guard);
   }
 
-  Readership readership() {
-    return new Readership(this, earliestSince, latestSince);
+  @Override
+  public Collector collector(Subscription subscription, HistoryScanner scanner) {
+    return new ExtractCollector(this, subscription, scanner);
   }
 
-  void serve(Readership readership) {
-    earliestSince = readership.earliestSince;
-    latestSince = readership.latestSince;
+  @Override
+  public Subscription widen(Subscription wanted) {
+    return wanted.union(new Subscription(this, earliestSince, latestSince));
+  }
+
+  @Override
+  public boolean mayBeLeftToReaders() {
+    return true;
+  }
+
+  void serve(Subscription readers) {
+    earliestSince = readers.earliestSince();
+    latestSince = readers.latestSince();
   }
 
   long latestUndefinedClock() {
@@ -79,7 +87,7 @@ final class SharedExtract {
   }
 
   /** Counts what a copy has met. */
-  void countUndefined(ExtractPiece.UndefinedResults results) {
+  void countUndefined(HistoryPiece.UndefinedResults results) {
     undefined.add(results.position(), results.count());
     latestUndefinedClock = Math.max(latestUndefinedClock, results.latestClock());
   }
@@ -88,7 +96,8 @@ final class SharedExtract {
     return form;
   }
 
-  Guard guard() {
+  @Override
+  public Guard guard() {
     return guard;
   }
 

@@ -64,6 +64,7 @@ final class StatefulPart {
   private final CommittedLog log;
   private final Berth berth;
   private final Guard guard;
+  private final PassingFacts input;
   private final boolean needsAFact;
   private final Derivations derivations;
   private Derivation.@Nullable Collector collector;
@@ -88,7 +89,6 @@ final class StatefulPart {
   private @Nullable List<byte[]> offered;
 
   private boolean withinEntry;
-  private SegmentFilters.@Nullable Search search;
 
   private StatefulPart(Outline.Remainder remainder, Works works, Berth berth, Fitting fitting) {
     this.remainder = remainder;
@@ -96,6 +96,7 @@ final class StatefulPart {
     this.berth = berth;
     log = works.log();
     guard = fitting.guard();
+    input = new PassingFacts(guard);
     needsAFact = fitting.needsAFact();
     derivations = new Derivations(works, berth.id());
   }
@@ -194,6 +195,10 @@ final class StatefulPart {
     return guard;
   }
 
+  Selector input() {
+    return input;
+  }
+
   boolean needsAFact() {
     return needsAFact;
   }
@@ -235,7 +240,7 @@ final class StatefulPart {
         && fuel.isLeft()
         && (engine == null || berth.leash().stopped().isEmpty())) {
       if (!withinEntry && !begin(fuel)) {
-        position = due == null ? search().skip(position + 1, end, fuel) : position + 1;
+        position++;
       } else if (engine == null) {
         break;
       } else {
@@ -310,13 +315,6 @@ final class StatefulPart {
     engine = null;
     collector = null;
     due = null;
-  }
-
-  private SegmentFilters.Search search() {
-    if (search == null) {
-      search = works.filters().search(List.of(guard));
-    }
-    return search;
   }
 
   /** Gives the engine the entry at its position, unless that does not concern it. */

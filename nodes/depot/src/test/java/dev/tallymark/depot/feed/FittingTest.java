@@ -11,15 +11,19 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Cut;
@@ -31,6 +35,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -128,7 +133,7 @@ class FittingTest {
     run(plan.stages().getFirst(), statics, depot, facts, (n, t) -> expected.add(sent(n, t)));
 
     Outline outline = FindExtracts.in(plan);
-    var actual = new HashSet<>(arrangedRows(plan, facts));
+    var actual = new HashSet<>(arrangedRows(plan, depot, facts));
     arrangedRows += actual.size();
     var extractor = Extractor.create(SCHEMA);
     for (Extract extract : outline.extracts()) {
@@ -167,7 +172,7 @@ class FittingTest {
   }
 
   /** What the depot sends to the arrangements of all shards. It is no part of the outline. */
-  private static List<Sent> arrangedRows(Plan plan, List<Row> facts) {
+  private static List<Sent> arrangedRows(Plan plan, String depot, List<Row> facts) {
     var specs = new HashMap<String, ArrangementSpec>();
     plan.stages().stream()
         .flatMap(stage -> stage.tables().stream())
@@ -177,13 +182,16 @@ class FittingTest {
     var sends = plan.stages().getFirst().sends();
     for (int send = 0; send < sends.size(); send++) {
       if (specs.get(sends.get(send).relation()) instanceof ArrangementSpec spec) {
-        var projection = new RowProjection(SCHEMA, spec, Time.NEVER);
-        var located = new LocatedFact();
+        RowProjection projection =
+            new RowProjection.Pool(SCHEMA, depot).of(new RowOrder.Wanted(0, spec, Time.NEVER));
+        var outgoing = new OutgoingFact(new Blinder(Optional.empty()));
+        outgoing.setStream(
+            SCHEMA.streams().get(spec.stream()), AddedColumns.ofStreams(SCHEMA).get(spec.stream()));
         for (Row fact : facts) {
-          located.open(fact.values);
-          if (fact.stream == spec.stream() && projection.selects(located, 0)) {
+          if (fact.stream == spec.stream()
+              && projection.selects(outgoing.open(FactBatch.of(List.of(fact.values)), 0), 0)) {
             var row = new Out();
-            projection.write(located, row);
+            projection.write(outgoing, row);
             rows.add(new Sent(send, Values.decode(row.toBytes())));
           }
         }

@@ -18,9 +18,10 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.Squeeze;
-import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Outflow;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RowFeedTest {
@@ -141,6 +143,30 @@ class RowFeedTest {
     assertThat(send(works, 0, List.of(byDue(0, CLOCK)))).hasSize(1);
   }
 
+  @Test
+  void aFilterMayTestOnlyWhatTheRowsShowInTheClear() {
+    Schema schema =
+        Language.schema(
+                new Source(
+                    "schema",
+                    ".stream s(p: symbol blinded, depot: symbol owner, at: time clock, n: symbol private)"))
+            .orElseThrow();
+    var spec = new ArrangementSpec(0, 0, List.of(0, 1, 2), List.of());
+
+    assertThat(
+            Stream.of(0, 1, 3)
+                .filter(
+                    column -> {
+                      var filter =
+                          new RowSelection.Filter(
+                              List.of(new RowSelection.Equality(column, "x")), 0);
+                      var selection = new RowSelection(List.of(filter), List.of());
+                      return new RowOrder.Wanted(0, spec, selection, 0, ProgramSet.NONE)
+                          .isAllowedBy(schema);
+                    }))
+        .containsExactly(1);
+  }
+
   private Works works(int shards) {
     Genesis genesis = SmallFleet.genesis(SCHEMA, 1, 0, 2 * shards, shards);
     return Works.of(host, genesis, "d000", Lane.NORMAL, log, () -> 2 * shards);
@@ -159,8 +185,7 @@ class RowFeedTest {
   }
 
   private static RowOrder.Wanted byDue(long id, long since) {
-    return new RowOrder.Wanted(
-        id, new ArrangementSpec(0, 2, List.of(1, 2), List.of()), since, Time.FOR_EVER);
+    return new RowOrder.Wanted(id, new ArrangementSpec(0, 2, List.of(1, 2), List.of()), since);
   }
 
   private static byte[] fact(long due) {
@@ -172,7 +197,6 @@ class RowFeedTest {
         List.of(
             new ArrangementSpec.Guard(0, new Term.Symbol("d000")),
             new ArrangementSpec.Guard(2, new Term.Numeric(due, Type.NUMBER)));
-    return new RowOrder.Wanted(
-        due, new ArrangementSpec(0, 0, List.of(0, 1, 2), guards), 0, Time.FOR_EVER);
+    return new RowOrder.Wanted(due, new ArrangementSpec(0, 0, List.of(0, 1, 2), guards), 0);
   }
 }

@@ -3,111 +3,190 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.node.link.RowSelection;
+import dev.tallymark.node.link.RowSelection.Equality;
+import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Time;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * The rules by which tables share arrangements. They affect time and memory, and never an answer.
+ * Gives a new table its arrangement.
  *
- * <p>An arrangement never gains a column or older rows. When a program needs either, the twin
- * orders a new one that also suits the readers of the old, and they move over once it has caught
- * up.
+ * <p>A stream and key has one <i>whole</i> arrangement while some table reads all its rows. Tables
+ * with constants read that too, if it has their columns and their window. The others share a
+ * <i>union</i> of their filters with those whose windows are about as long.
+ *
+ * <p>Once an arrangement is ordered it never gains a column or a row, since the facts behind it may
+ * have expired. A table that needs more gets a new one: see {@link Gathering}, {@link Succession}
+ * and {@link Rewrites} for how those stay few.
  */
 final class ArrangementChoice {
-  /**
-   * The broadest first. Of those, one that must keep its rows for ever anyway, and then the newest,
-   * which has all the columns of its elders.
-   */
-  private static final Comparator<SharedArrangement> PREFERENCE =
-      Comparator.comparingInt((SharedArrangement one) -> one.spec().guards().size())
-          .thenComparing(one -> !one.keepsForEver())
-          .thenComparingLong(one -> -one.id);
-
   /**
    * A backfill may be shared with one that has up to this many times as far to go. Those that stay
    * apart differ by more, so together they add little to the longest.
    */
   private static final long LONGEST_DETOUR = 8;
 
-  /** To stay whole, an arrangement may keep this fraction of its window beyond that window. */
-  private static final long SPARE_PART = 4;
+  private final ArrangementStore store;
+  private final RowIntake intake;
+  private final Gathering gathering;
 
-  /** What to order when nothing suits a reader. */
-  record Proposal(ArrangementSpec spec, long since) {}
-
-  private ArrangementChoice() {}
-
-  /**
-   * One that has caught up is best, since the reader is then live at once.
-   *
-   * @param present how far most depots have closed
-   */
-  static Optional<SharedArrangement> existing(
-      Collection<SharedArrangement> all,
-      ArrangedRead read,
-      long since,
-      Set<Long> backfilling,
-      long present) {
-    return all.stream()
-        .filter(one -> one.suits(read) && one.floor <= since && !one.mayHaveLostRowsFrom(since))
-        .filter(
-            one ->
-                !backfilling.contains(one.id)
-                    || isNearEnough(one.backfill.reached(), since, present))
-        .min(
-            Comparator.comparing((SharedArrangement one) -> backfilling.contains(one.id))
-                .thenComparing(PREFERENCE));
+  ArrangementChoice(ArrangementStore store, RowIntake intake, Gathering gathering) {
+    this.store = store;
+    this.intake = intake;
+    this.gathering = gathering;
   }
 
   /**
-   * @param siblings the other tables of the reader's program
+   * @param siblings all the arranged tables of its program
    * @param earliestKept the depots are sure to have the facts from this time on
    */
-  static Proposal propose(
-      Collection<SharedArrangement> all,
-      ArrangedRead read,
-      List<ArrangementSpec> siblings,
-      long since,
-      long earliestKept,
-      long present) {
-    ArrangementSpec spec = read.spec();
-    for (ArrangementSpec sibling : siblings) {
-      spec = spec.hasSameRows(sibling) ? spec.withColumnsOf(sibling) : spec;
-    }
-    long from = since;
-    for (SharedArrangement elder : all) {
-      if (spec.hasSameRows(elder.spec())) {
-        for (ArrangementReader reader : elder.readers) {
-          spec = spec.withColumnsOf(reader.input.read().spec());
-        }
-        if (isNearEnough(elder.oldestClock(), since, present)) {
-          from = Math.min(from, Math.max(elder.floor, earliestKept));
-        }
-      }
-    }
-    return new Proposal(spec, from);
+  SharedArrangement choose(
+      ArrangedRead read, long since, List<ArrangementSpec> siblings, long earliestKept) {
+    gathering.noteTable();
+    var filter = new Filter(Equality.of(read.spec()), since);
+    List<SharedArrangement> kin =
+        StreamKey.group(store.all()).getOrDefault(StreamKey.of(read.spec()), List.of());
+    return existing(kin, read, filter)
+        .orElseGet(() -> widen(kin, read, filter, siblings, earliestKept));
   }
 
-  static Optional<SharedArrangement> successor(
-      Collection<SharedArrangement> all, ArrangementReader reader) {
-    return all.stream()
-        .filter(one -> one.suits(reader.input.read()))
-        .filter(reader::mayReach)
-        .min(PREFERENCE)
-        .filter(best -> PREFERENCE.compare(best, reader.current) < 0);
+  /** One that has caught up is best, since the reader is then live at once. */
+  private Optional<SharedArrangement> existing(
+      List<SharedArrangement> kin, ArrangedRead read, Filter filter) {
+    long since = filter.since();
+    Set<Long> behind = intake.backfilling();
+    return kin.stream()
+        .filter(one -> one.suits(read, filter.equalities()))
+        .filter(one -> one.floorFor(filter.equalities()) <= since)
+        .filter(one -> !one.mayHaveLostRowsFrom(since))
+        .filter(one -> !behind.contains(one.id) || isWorthWaitingFor(one, since))
+        .min(
+            Comparator.comparing((SharedArrangement one) -> behind.contains(one.id))
+                .thenComparing(Succession.preferenceFor(filter.equalities())));
   }
 
   /**
-   * Whether an arrangement that has all of history should keep the rows below a floor, because they
-   * are few. Without them, each new program that reads everything would have all sent again.
+   * Before a backfill has begun, nothing tells where the depots' logs begin. It is then given the
+   * benefit of the doubt, unless the table needs next to no history.
    */
-  static boolean staysWhole(SharedArrangement one, long floor) {
-    return one.floor == Time.NEVER
-        && Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
+  private boolean isWorthWaitingFor(SharedArrangement one, long since) {
+    return one.backfilledThrough == Time.NEVER
+        ? patienceFor(since) > 0 || patienceFor(one.floor) == 0
+        : isNearEnough(one.backfilledThrough, since, intake.present());
+  }
+
+  /** Adds the table to an arrangement that has yet to be ordered, or else makes one. */
+  private SharedArrangement widen(
+      List<SharedArrangement> kin,
+      ArrangedRead read,
+      Filter filter,
+      List<ArrangementSpec> siblings,
+      long earliestKept) {
+    long patience = patienceFor(filter.since());
+    SharedArrangement open =
+        kin.reversed().stream()
+            .filter(
+                one ->
+                    one.supply.phase == (patience > 0 ? Supply.Phase.GATHERING : Supply.Phase.DUE))
+            .filter(one -> mayTake(one, read, filter))
+            .findFirst()
+            .orElse(null);
+    var wanted =
+        new Filter(
+            filter.equalities(), Math.min(filter.since(), eldersSince(kin, filter, earliestKept)));
+    SharedArrangement chosen;
+    if (open != null && open.supply.hasValuesOf(read.spec())) {
+      chosen = open;
+      chosen.supply.add(wanted);
+      chosen.floor = Math.min(chosen.floor, wanted.since());
+    } else {
+      var filters = new ArrayList<>(List.of(wanted));
+      ArrangementSpec spec = unguarded(read.spec());
+      if (open != null) {
+        filters.addAll(open.supply.selection().filters());
+        spec = spec.withColumnsOf(open.supply.values());
+        open.supply.isSuperseded = true;
+      }
+      chosen = create(withColumnsOfOthers(spec, read, siblings, kin), filters);
+      chosen.windowMillis = open == null ? 0 : open.windowMillis;
+    }
+    if (patience > 0) {
+      gathering.widened(chosen, open == null ? chosen : open, patience);
+    } else {
+      gathering.makeDue(chosen);
+      intake.reorder();
+    }
+    return chosen;
+  }
+
+  private SharedArrangement create(ArrangementSpec spec, List<Filter> filters) {
+    long since = filters.stream().mapToLong(Filter::since).min().orElseThrow();
+    SharedArrangement created = store.create(spec, since);
+    created.supply = new Supply(spec, new RowSelection(filters, List.of()));
+    intake.added(created);
+    return created;
+  }
+
+  private static boolean mayTake(SharedArrangement one, ArrangedRead read, Filter filter) {
+    boolean isAlike =
+        one.supply.filters().isWhole()
+            ? filter.equalities().isEmpty()
+                || (read.windowMillis() <= one.windowMillis && one.floor <= filter.since())
+            : !filter.equalities().isEmpty()
+                && WindowClass.of(read.windowMillis()) == WindowClass.of(one.windowMillis);
+    return isAlike && one.supply.values().withFlags(read.spec().flags()).isPresent();
+  }
+
+  /** With their columns, the other readers can move to it, or be merged with it later. */
+  private static ArrangementSpec withColumnsOfOthers(
+      ArrangementSpec own,
+      ArrangedRead read,
+      List<ArrangementSpec> siblings,
+      List<SharedArrangement> kin) {
+    List<ArrangedRead> others =
+        kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.input.read()).toList();
+    long wholeWindow =
+        Stream.concat(Stream.of(read), others.stream())
+            .filter(one -> one.spec().guards().isEmpty())
+            .mapToLong(ArrangedRead::windowMillis)
+            .max()
+            .orElse(-1);
+    Stream<ArrangementSpec> companions =
+        read.spec().guards().isEmpty()
+            ? others.stream()
+                .filter(one -> one.windowMillis() <= wholeWindow)
+                .map(ArrangedRead::spec)
+                .sorted(Comparator.comparingInt(spec -> spec.guards().size()))
+            : WindowClass.unionsLike(read.windowMillis(), kin).map(one -> one.supply.values());
+    return Stream.concat(siblings.stream().filter(read.spec()::hasSameRows), companions)
+        .reduce(own, ArrangementSpec::withColumnsOf);
+  }
+
+  /** From when a new arrangement must have a filter's rows, for their older readers to move now. */
+  private long eldersSince(List<SharedArrangement> kin, Filter filter, long earliestKept) {
+    return kin.stream()
+        .filter(elder -> elder.hasExactly(filter.equalities()))
+        .filter(elder -> patienceFor(filter.since()) > 0 || patienceFor(elder.floor) == 0)
+        .filter(elder -> isNearEnough(elder.oldestClock(), filter.since(), intake.present()))
+        .mapToLong(elder -> Math.max(elder.floorFor(filter.equalities()), earliestKept))
+        .min()
+        .orElse(Time.FOR_EVER);
+  }
+
+  private long patienceFor(long since) {
+    return gathering.patienceMillis(
+        Saturating.subtract(intake.present(), since), intake.mostFacts());
+  }
+
+  static ArrangementSpec unguarded(ArrangementSpec spec) {
+    return new ArrangementSpec(
+        spec.stream(), spec.key(), spec.columns(), List.of(), spec.home(), spec.flags());
   }
 
   /** Whether a backfill from one time reaches the present not much later than from the other. */

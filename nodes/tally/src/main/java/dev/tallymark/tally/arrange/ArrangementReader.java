@@ -3,8 +3,10 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ties one arranged table of one program to the arrangement that it reads. */
@@ -25,6 +27,8 @@ final class ArrangementReader {
   final ArrangedEngine engine;
   final ArrangedInput input;
   final InputOwner owner;
+  final List<RowSelection.Equality> equalities;
+  final int windowClass;
   SharedArrangement current;
 
   /** A broader or newer arrangement, to which the table moves as soon as that has all it needs. */
@@ -46,6 +50,8 @@ final class ArrangementReader {
     this.input = input;
     this.owner = owner;
     this.current = current;
+    equalities = RowSelection.Equality.of(input.read().spec());
+    windowClass = WindowClass.of(input.read().windowMillis());
     bytesBefore = -current.bytesReceived;
     current.readers.add(this);
   }
@@ -54,7 +60,20 @@ final class ArrangementReader {
   boolean mayReach(SharedArrangement other) {
     return input.read().windowMillis() != RetentionLag.UNBOUNDED
         || other.equals(current)
-        || other.floor <= input.floor();
+        || (beginsInTime(other) && !current.mayHaveLostRowsFrom(input.floor()));
+  }
+
+  /** Whether the other arrangement will have the oldest rows that this table still needs. */
+  boolean beginsInTime(SharedArrangement other) {
+    return other.floorFor(equalities) <= input.floor();
+  }
+
+  /** Whether it will move as soon as its successor has caught up. */
+  boolean mayMove() {
+    return successor instanceof SharedArrangement next
+        && beginsInTime(next)
+        && !current.mayHaveLostRowsFrom(input.floor())
+        && !next.mayHaveLostRowsFrom(input.floor());
   }
 
   long bytesReceived() {
@@ -65,12 +84,10 @@ final class ArrangementReader {
    * The successor must be no further back than the present arrangement. Otherwise the engine would
    * hold a cut under which it searches rows that have yet to come.
    */
-  void moveIfReady() {
+  boolean moveIfReady() {
     if (successor instanceof SharedArrangement next
-        && next.floor <= input.floor()
         && next.hasCaughtUpWith(current)
-        && !current.mayHaveLostRowsFrom(input.floor())
-        && !next.mayHaveLostRowsFrom(input.floor())
+        && mayMove()
         && owner.isAtRest()) {
       bytesBefore = bytesReceived() - next.bytesReceived;
       current.readers.remove(this);
@@ -79,6 +96,8 @@ final class ArrangementReader {
       next.readers.add(this);
       engine.move(input, next.rows);
       owner.wake();
+      return true;
     }
+    return false;
   }
 }

@@ -158,6 +158,10 @@ final class ArrangementStore {
     return !live.isEmpty() && accountedBytes >= memory.limitBytes();
   }
 
+  long freeBytes() {
+    return place.files().room();
+  }
+
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
   RowRoom room() {
     long buffered = live.values().stream().mapToLong(SharedArrangement::bufferedBytes).sum();

@@ -57,6 +57,7 @@ public final class ArrangementUpkeep {
       reviewDue = now + Math.max(REVIEW_MILLIS, programs / PROGRAMS_PER_REVIEW_MILLI);
       dropping = true;
     }
+    arrangements.releaseGathered().ifPresent(turn::by);
     if (dropping && now >= dropDue) {
       drop();
     }

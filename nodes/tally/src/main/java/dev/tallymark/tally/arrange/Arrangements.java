@@ -16,6 +16,7 @@ import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -30,7 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,6 +56,9 @@ public final class Arrangements {
   /** Most polls take a few microseconds. */
   private static final int POLLS_A_TASK = 32;
 
+  /** To stay whole, an arrangement may keep this fraction of its window beyond that window. */
+  private static final long SPARE_PART = 4;
+
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
           .thenComparingLong(read -> -read.windowMillis());
@@ -67,6 +71,10 @@ public final class Arrangements {
   /** By worker, once that has needed one. */
   private final @Nullable RowBatch[] batches;
 
+  private final Gathering gathering;
+  private final ArrangementChoice choice;
+  private final Rewrites rewrites;
+
   private final TreeMap<Long, List<ArrangementReader>> byProgram = new TreeMap<>();
 
   /** What each table read when the checkpoint began that is being written, or was restored. */
@@ -74,6 +82,7 @@ public final class Arrangements {
 
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
+  private boolean mayNarrow;
 
   /** Its rows lie in the shard's folder. */
   public Arrangements(
@@ -82,7 +91,7 @@ public final class Arrangements {
       LaneShard shard,
       ArrangementMemory memory,
       ArrangementLimits limits) {
-    this(host, () -> schema, shard, memory, limits);
+    this(host, () -> schema, shard, memory, limits, SupplyLimits.DEFAULT);
   }
 
   /** For a schema that can grow. */
@@ -91,7 +100,8 @@ public final class Arrangements {
       Supplier<Schema> schema,
       LaneShard shard,
       ArrangementMemory memory,
-      ArrangementLimits limits) {
+      ArrangementLimits limits,
+      SupplyLimits supplyLimits) {
     this.host = host;
     store =
         new ArrangementStore(
@@ -99,6 +109,9 @@ public final class Arrangements {
     intake = new RowIntake(store);
     this.limits = limits;
     batches = new RowBatch[workers().count()];
+    gathering = new Gathering(host.clock(), supplyLimits);
+    choice = new ArrangementChoice(store, intake, gathering);
+    rewrites = new Rewrites(store, intake, schema, supplyLimits);
   }
 
   /** Its side toward the depots. */
@@ -128,10 +141,10 @@ public final class Arrangements {
     // The broadest tables choose first, since what they order may serve the others too.
     for (ArrangedRead read : reads.stream().sorted(BROADEST_FIRST).toList()) {
       var name = new ArrangementReader.Name(planned.id(), stage, read.relation());
-      SharedArrangement choice =
+      SharedArrangement one =
           restoring ? store.get(requireNonNull(savedChoices.get(name))) : choose(planned, read);
-      requireNonNull(choice).widenFor(read);
-      chosen.put(read.relation(), choice);
+      requireNonNull(one).widenFor(read, RowSelection.Equality.of(read.spec()));
+      chosen.put(read.relation(), one);
     }
     readersChanged = true;
     var wiring =
@@ -243,24 +256,47 @@ public final class Arrangements {
   /** Moves readers to better arrangements, and lets go of what nobody can read any more. */
   public void review() {
     if (readersChanged) {
-      readersChanged = false;
       chooseSuccessors();
     }
     // A checkpoint has each program's choice as of its start, and the program as of later.
     if (!store.isSaving()) {
-      readers().forEach(ArrangementReader::moveIfReady);
-      List<SharedArrangement> unread =
-          store.all().stream().filter(one -> one.readers.isEmpty()).toList();
-      if (!unread.isEmpty()) {
-        retire(unread);
+      for (ArrangementReader reader : readers().toList()) {
+        mayNarrow |= reader.moveIfReady();
       }
+      retireUnread();
+      if (mayNarrow
+          && Succession.narrow(store.all(), rewrites.sources(), host.clock().steadyMillis())) {
+        intake.reorder();
+        chooseSuccessors();
+      }
+      mayNarrow &= rewrites.isUnderWay();
     }
     raiseFloors();
+    for (SharedArrangement one : store.all()) {
+      one.supply.isSuperseded =
+          !one.readers.isEmpty() && one.readers.stream().allMatch(ArrangementReader::mayMove);
+    }
+    rewrites.review(host.clock().steadyMillis());
   }
 
-  /** Frees a little memory, and says whether there may be more to free. */
+  /**
+   * Lets the arrangements be ordered that have waited long enough for further readers.
+   *
+   * @return by the steady clock, when to call it again
+   */
+  public OptionalLong releaseGathered() {
+    if (gathering.release()) {
+      intake.reorder();
+    }
+    return gathering.nextDue();
+  }
+
+  /** Frees a little memory or rewrites a few rows, and says whether there may be more to do. */
   public boolean dropSome() {
-    return store.dropSome();
+    if (rewrites.proceed()) {
+      chooseSuccessors();
+    }
+    return store.dropSome() || rewrites.isUnderWay();
   }
 
   /** The bytes that the depots have sent to the arrangements of a program since it started. */
@@ -295,10 +331,10 @@ public final class Arrangements {
     var out = new Out();
     store.save(out);
     intake.save(out);
-    return out.list(
-            savedChoices.entrySet(),
-            (choice, o) -> choice.getKey().write(o.natural(choice.getValue())))
-        .toBytes();
+    out.list(
+        savedChoices.entrySet(), (saved, o) -> saved.getKey().write(o.natural(saved.getValue())));
+    SavedSupplies.write(store.all(), out);
+    return out.toBytes();
   }
 
   /** The checkpoint has been written. */
@@ -322,6 +358,7 @@ public final class Arrangements {
       long id = in.natural();
       savedChoices.put(ArrangementReader.Name.read(in), id);
     }
+    SavedSupplies.restore(in, store, host.clock().steadyMillis());
   }
 
   /** The files that it reads now. Just after a {@link #save}, they include all that that names. */
@@ -348,44 +385,36 @@ public final class Arrangements {
   }
 
   private SharedArrangement choose(Planned planned, ArrangedRead read) {
-    long since = read.since(planned.program().since());
-    Set<Long> backfilling = intake.backfilling();
-    return ArrangementChoice.existing(store.all(), read, since, backfilling, intake.present())
-        .orElseGet(
-            () -> {
-              List<ArrangementSpec> siblings =
-                  planned.plan().stages().stream()
-                      .flatMap(stage -> stage.tables().stream())
-                      .flatMap(table -> table.arranged().stream())
-                      .toList();
-              var proposal =
-                  ArrangementChoice.propose(
-                      store.all(), read, siblings, since, earliestKept, intake.present());
-              SharedArrangement created = store.create(proposal.spec(), proposal.since());
-              created.orderedMillis = host.clock().steadyMillis();
-              intake.added(created);
-              return created;
-            });
+    List<ArrangementSpec> siblings =
+        planned.plan().stages().stream()
+            .flatMap(stage -> stage.tables().stream())
+            .flatMap(table -> table.arranged().stream())
+            .toList();
+    return choice.choose(read, read.since(planned.program().since()), siblings, earliestKept);
   }
 
   private void chooseSuccessors() {
-    store.all().forEach(one -> one.windowMillis = 0);
-    var index = new CoverIndex(store.all());
-    for (ArrangementReader reader : readers().toList()) {
-      index.covering(reader.input.read().spec()).stream()
-          .filter(reader::mayReach)
-          .forEach(one -> one.widenFor(reader.input.read()));
-    }
-    for (ArrangementReader reader : readers().toList()) {
-      List<SharedArrangement> covering = index.covering(reader.input.read().spec());
-      reader.successor = ArrangementChoice.successor(covering, reader).orElse(null);
-    }
+    Succession.choose(store.all());
+    readersChanged = false;
+    mayNarrow = true;
   }
 
-  private void retire(List<SharedArrangement> unread) {
-    unread.forEach(store::retire);
-    intake.removedSome();
-    chooseSuccessors();
+  /** One that was ordered for a reader goes with it. A copy waits for those it was made for. */
+  private void retireUnread() {
+    List<SharedArrangement> unread =
+        store.all().stream()
+            .filter(one -> one.readers.isEmpty() && !rewrites.isFilling(one))
+            .filter(
+                one ->
+                    !one.supply.isCopy
+                        || readers().noneMatch(reader -> one.equals(reader.successor)))
+            .toList();
+    if (!unread.isEmpty()) {
+      unread.forEach(store::retire);
+      unread.forEach(gathering::forget);
+      intake.removedSome();
+      chooseSuccessors();
+    }
   }
 
   /** A successor keeps what its future readers need, or they could never move. */
@@ -400,7 +429,8 @@ public final class Arrangements {
     }
     needed.forEach(
         (one, floor) -> {
-          if (earliestKept != Time.NEVER || !ArrangementChoice.staysWhole(one, floor)) {
+          if ((earliestKept != Time.NEVER || !staysWhole(one, floor))
+              && !rewrites.sources().contains(one)) {
             one.floor = Math.max(one.floor, floor);
           }
         });
@@ -410,6 +440,15 @@ public final class Arrangements {
           .min()
           .ifPresent(one.futureRows::release);
     }
+  }
+
+  /**
+   * Whether an arrangement that has all of history should keep the rows below a floor, because they
+   * are few. Without them, each new program that reads everything would have all sent again.
+   */
+  private static boolean staysWhole(SharedArrangement one, long floor) {
+    return one.floor == Time.NEVER
+        && Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
   }
 
   private Stream<ArrangementReader> readers() {

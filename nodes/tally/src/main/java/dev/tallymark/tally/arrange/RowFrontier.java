@@ -5,31 +5,30 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
-import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** How much of each depot's log each arrangement of a twin has the rows of. */
+/**
+ * How much of each depot's log each arrangement of a twin has the rows of. The live flow and the
+ * backfills all say what is true, so the furthest place holds.
+ */
 final class RowFrontier {
-  /** A depot that may go on, and has not for so long, is no longer waited for. */
-  private static final long STALL_MILLIS = 10_000;
 
   private record Chunk(long arrangement, long position, int firstFact) {}
 
@@ -44,24 +43,42 @@ final class RowFrontier {
 
     Coverage coverage = Coverage.nothing();
 
-    /** Where the last seal puts the arrangements that are held, whose rows are on their way in. */
-    final Map<Long, Reach> arrived = new HashMap<>();
+    /** What the live flow last claimed, or else what it was opened with. */
+    Coverage claimed = coverage;
 
-    /**
-     * The depot's flow was ordered when this was the greatest id, and says nothing of later ones.
-     */
-    long orderedThrough = -1;
+    /** The depot's flow was ordered with these, and says nothing of others. */
+    ProgramSet ordered = ProgramSet.NONE;
 
     boolean fenced;
 
-    /** By arrangement, since when it has been free to go on, and has stood at one place. */
-    final Map<Long, Outset> stalls = new HashMap<>();
+    /** Those that only a backfill can move. */
+    ProgramSet stranded = ProgramSet.NONE;
+
+    /** Those whose backfills have ended, until the live flow has heard where. */
+    ProgramSet handedOver = ProgramSet.NONE;
 
     /** Those that the last seal calls far behind, and those of which it says nothing yet. */
     final Set<Long> backfilling = new HashSet<>();
 
     /** What has come beyond the seals. A new flow sends it again. */
     final Set<Chunk> unsealed = new HashSet<>();
+
+    void place(long arrangement, Reach reach) {
+      coverage = coverage.with(ProgramSet.of(List.of(arrangement)), reach);
+      claimed = claimed.with(ProgramSet.of(List.of(arrangement)), reach);
+    }
+
+    /** Where a seal puts the arrangements. Those that were not ordered stay where they are (I3). */
+    Coverage claimedBy(DepotClaim seal, Collection<Long> arrangements) {
+      var elsewhere = new TreeMap<>(seal.rows().elsewhere());
+      elsewhere.keySet().retainAll(arrangements);
+      for (long id : arrangements) {
+        if (!ordered.has(id)) {
+          elsewhere.put(id, coverage.of(id));
+        }
+      }
+      return new Coverage(seal.coverage().usual(), elsewhere);
+    }
   }
 
   private final Map<String, Source> sources = new LinkedHashMap<>();
@@ -77,7 +94,7 @@ final class RowFrontier {
   void add(long arrangement) {
     backfilling = null;
     for (Source source : sources.values()) {
-      source.coverage = source.coverage.with(ProgramSet.of(List.of(arrangement)), Reach.START);
+      source.place(arrangement, Reach.START);
       if (!source.fenced) {
         source.backfilling.add(arrangement);
       }
@@ -88,19 +105,41 @@ final class RowFrontier {
     backfilling = null;
     source(depot).fenced = true;
     source(depot).backfilling.clear();
+    source(depot).stranded = ProgramSet.NONE;
   }
 
   void retain(Collection<Long> arrangements) {
     backfilling = null;
     for (Source source : sources.values()) {
       source.coverage = source.coverage.retain(ProgramSet.of(arrangements));
+      source.claimed = source.claimed.retain(ProgramSet.of(arrangements));
       source.backfilling.retainAll(arrangements);
+      source.stranded = source.stranded.filter(arrangements::contains);
     }
   }
 
-  /** A flow from the depot is about to be ordered with the arrangements up to this id. */
-  void ordered(String depot, long greatestId) {
-    source(depot).orderedThrough = greatestId;
+  /** A flow from the depot is about to be ordered with these arrangements. */
+  void ordered(String depot, ProgramSet arrangements) {
+    source(depot).ordered = arrangements;
+  }
+
+  /** One that no flow has been ordered with has as much of each log as the hindmost of others. */
+  void inherit(long arrangement, List<Long> others) {
+    for (Source source : sources.values()) {
+      Reach least =
+          others.stream()
+              .map(source.coverage::of)
+              .min(Comparator.comparingLong(Reach::position))
+              .orElseThrow();
+      source.place(arrangement, least);
+    }
+  }
+
+  long mostFacts() {
+    return sources.values().stream()
+        .mapToLong(source -> source.coverage.usual().closedFacts())
+        .max()
+        .orElse(0);
   }
 
   /** Whether these rows are new. Sets would make repeats harmless, but not free. */
@@ -110,54 +149,101 @@ final class RowFrontier {
         .add(new Chunk(rows.arrangement(), rows.position(), rows.firstFact()));
   }
 
-  /** {@code held} are the arrangements that stay where they are, whatever the seal says. */
-  void sealed(
-      String depot,
-      DepotClaim whole,
-      Collection<Long> arrangements,
-      Set<Long> held,
-      long nowMillis) {
+  /** The live flow is being opened, with every arrangement where it now is. */
+  void opened(String depot) {
+    source(depot).claimed = source(depot).coverage;
+  }
+
+  /** Takes a seal of the live flow. */
+  void sealed(String depot, DepotClaim seal, Collection<Long> arrangements, long nowMillis) {
     Source source = source(depot);
-    RowClaim claim = whole.rows();
-    var elsewhere = new TreeMap<>(claim.elsewhere());
-    source.arrived.clear();
-    held.stream()
-        .filter(id -> id <= source.orderedThrough)
-        .forEach(
-            id -> source.arrived.put(id, elsewhere.getOrDefault(id, whole.coverage().usual())));
-    held.forEach(id -> elsewhere.put(id, source.coverage.of(id)));
-    elsewhere.keySet().retainAll(arrangements);
-    elsewhere.putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
-    var newer = new Coverage(whole.coverage().usual(), elsewhere);
+    Coverage claimed = source.claimedBy(seal, arrangements);
     Invariant.check(
-        newer.follows(source.coverage, arrangements.size()),
+        claimed.follows(source.claimed, arrangements.size()),
         "an arrangement's seals never go back");
-    source.coverage = newer;
-    backfilling = null;
-    source.backfilling.removeIf(id -> id <= source.orderedThrough && !held.contains(id));
-    claim.backfilling().stream().filter(arrangements::contains).forEach(source.backfilling::add);
-    source.length = whole.length();
+    source.claimed = claimed;
+    source.coverage = claimed.advance(source.coverage.listed(), source.coverage);
+    ProgramSet behind =
+        ProgramSet.of(seal.rows().backfilling())
+            .filter(id -> source.ordered.has(id) && arrangements.contains(id));
+    source.handedOver = source.handedOver.intersection(aheadOfLiveFlow(depot));
+    source.stranded = behind.without(source.handedOver);
+    if (source.backfilling.removeIf(id -> source.ordered.has(id) && !behind.has(id))) {
+      backfilling = null;
+    }
+    if (source.backfilling.addAll(behind)) {
+      backfilling = null;
+    }
+    source.length = seal.length();
     source.outsets.keySet().retainAll(source.backfilling);
-    source.stalls.keySet().retainAll(source.backfilling);
-    for (long id : claim.backfilling()) {
-      source.outsets.putIfAbsent(id, new Outset(newer.of(id).position(), nowMillis));
+    for (long id : behind) {
+      source.outsets.putIfAbsent(id, new Outset(claimed.of(id).position(), nowMillis));
     }
     source.unsealed.removeIf(
         chunk ->
-            chunk.position < newer.of(chunk.arrangement).position()
+            chunk.position < claimed.of(chunk.arrangement).position()
                 || !arrangements.contains(chunk.arrangement));
   }
 
-  /**
-   * Whether {@link #sealed} can take the seal, now or once rows that are held have been appended.
-   */
-  boolean couldClaim(String depot, DepotClaim whole, Collection<Long> arrangements) {
+  /** Whether {@link #sealed} can take the seal. */
+  boolean couldClaim(String depot, DepotClaim seal, Collection<Long> arrangements) {
     Source source = source(depot);
-    var elsewhere = new TreeMap<>(whole.rows().elsewhere());
-    elsewhere.keySet().retainAll(arrangements);
-    elsewhere.putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
-    return new Coverage(whole.coverage().usual(), elsewhere)
-        .follows(source.coverage, arrangements.size());
+    return source.claimedBy(seal, arrangements).follows(source.claimed, arrangements.size());
+  }
+
+  /** Takes a seal of a backfill. */
+  void backfilled(String depot, ProgramSet arrangements, Reach reach) {
+    Source source = source(depot);
+    source.coverage = source.coverage.advance(arrangements, Coverage.level(reach));
+  }
+
+  ProgramSet aheadOfLiveFlow(String depot) {
+    Source source = source(depot);
+    return source
+        .coverage
+        .listed()
+        .filter(id -> source.coverage.of(id).isAfter(source.claimed.of(id)));
+  }
+
+  void forgetStranded(String depot, ProgramSet arrangements) {
+    Source source = source(depot);
+    source.handedOver = source.handedOver.union(arrangements);
+    source.stranded = source.stranded.without(arrangements);
+  }
+
+  ProgramSet stranded(String depot) {
+    return source(depot).stranded;
+  }
+
+  /** At any depot. */
+  ProgramSet stranded() {
+    return sources.values().stream()
+        .map(source -> source.stranded)
+        .distinct()
+        .reduce(ProgramSet.NONE, ProgramSet::union);
+  }
+
+  boolean awaitsReply(String depot, ProgramSet arrangements) {
+    Source source = source(depot);
+    return arrangements.stream()
+        .anyMatch(id -> source.backfilling.contains(id) && !source.outsets.containsKey(id));
+  }
+
+  long entriesLeft(long arrangement) {
+    long left = 0;
+    for (Source source : sources.values()) {
+      long end = Math.max(source.length, source.coverage.usual().position());
+      left += source.fenced ? 0 : Math.max(0, end - source.coverage.of(arrangement).position());
+    }
+    return left;
+  }
+
+  /** The earliest close that the arrangement has of the depots that are heard and far behind. */
+  OptionalLong slowestClose(long arrangement, Predicate<String> isHeard) {
+    return sources.entrySet().stream()
+        .filter(one -> one.getValue().stranded.has(arrangement) && isHeard.test(one.getKey()))
+        .mapToLong(one -> one.getValue().coverage.of(arrangement).horizon())
+        .min();
   }
 
   Set<Long> backfillingAt(String depot) {
@@ -184,42 +270,6 @@ final class RowFrontier {
       backfilling = Collections.unmodifiableSet(all);
     }
     return backfilling;
-  }
-
-  /**
-   * By arrangement, the earliest close among the depots that are heard, and are far behind. One
-   * that is heard but stands still short of its limit, as behind a one-way fault, does not count.
-   */
-  Long2LongMap slowestBackfills(
-      Predicate<String> isHeard, LongUnaryOperator limits, long nowMillis) {
-    var slowest = new Long2LongOpenHashMap();
-    sources.forEach(
-        (depot, source) -> {
-          if (!source.backfilling.isEmpty() && isHeard.test(depot)) {
-            for (long id : source.backfilling) {
-              Reach reach = source.arrived.getOrDefault(id, source.coverage.of(id));
-              long close = reach.horizon();
-              if (!hasStalled(source, id, reach, limits.applyAsLong(id), nowMillis)) {
-                slowest.put(id, Math.min(close, slowest.getOrDefault(id, close)));
-              }
-            }
-          }
-        });
-    return slowest;
-  }
-
-  private static boolean hasStalled(
-      Source source, long arrangement, Reach reach, long limit, long nowMillis) {
-    if (reach.horizon() >= limit) {
-      source.stalls.remove(arrangement);
-      return false;
-    }
-    if (source.stalls.get(arrangement) instanceof Outset since
-        && since.position == reach.position()) {
-      return nowMillis - since.millis > STALL_MILLIS;
-    }
-    source.stalls.put(arrangement, new Outset(reach.position(), nowMillis));
-    return false;
   }
 
   /** A silent depot or one that has closed ahead does not move the median. */

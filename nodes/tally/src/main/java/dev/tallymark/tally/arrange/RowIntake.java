@@ -1,6 +1,7 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.engine.query.Saturating;
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -14,8 +15,6 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,26 +30,18 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * A twin's arrangements as the depots see them. The twin orders each from every depot, beside its
- * programs and on the same flow. So a program that finds its arrangement there asks no depot for
- * its history, and a program is sealed no further than the arrangements that it reads.
+ * programs, and its past comes on a flow of its own. So a program that finds its arrangement there
+ * asks no depot for its history, and a program is sealed no further than the arrangements that it
+ * reads.
  */
 public final class RowIntake {
-  /** About a millisecond, which is how long a backfill can keep the live programs waiting. */
-  private static final long HISTORY_BYTES_A_TURN = 32 << 10;
-
-  /** More than a step of a backfill brings. Beyond this, rows are appended as they come. */
-  private static final long MAX_HISTORY_BYTES = 24 << 20;
-
-  private static final long HOUR_MILLIS = 3_600_000;
-
-  /** The next step begins once no more than this waits, so that depots and twin work at once. */
-  private static final long LOW_HISTORY_BYTES = 4 << 20;
 
   /** An arrangement with less than this part of the mean number of rows need not wait for room. */
   private static final int NEGLIGIBLE_PART = 16;
@@ -66,13 +57,7 @@ public final class RowIntake {
    */
   private final Set<SharedArrangement> withheld = new LinkedHashSet<>();
 
-  private final HistoryRows history = new HistoryRows();
-
-  /** By depot, the last seal of its flow, if rows that it counts are still to be appended. */
-  private final Map<String, DepotClaim> heldClaims = new LinkedHashMap<>();
-
-  /** The depots of which some arrangement has just been given its last waiting rows. */
-  private final Set<String> relieved = new LinkedHashSet<>();
+  private final RowHistory history;
 
   private long generation;
   private RowReaders readers = RowReaders.of(List.of());
@@ -80,6 +65,7 @@ public final class RowIntake {
 
   RowIntake(ArrangementStore store) {
     this.store = store;
+    history = new RowHistory(store, frontier);
   }
 
   /** Changes whenever an arrangement comes or goes. The flows' orders must then be amended. */
@@ -89,31 +75,55 @@ public final class RowIntake {
 
   /** For a flow that is being opened. */
   public RowOrder order(String depot) {
-    heldClaims.remove(depot);
-    ordered(depot, store.greatestId());
-    return new RowOrder(wanted(), frontier.coverage(depot));
+    List<RowOrder.Wanted> wanted = wanted();
+    frontier.opened(depot);
+    ordered(depot, ProgramSet.of(wanted.stream().map(RowOrder.Wanted::id).toList()));
+    return new RowOrder(wanted, frontier.coverage(depot));
   }
 
-  /** From now on the depot's seals speak of the arrangements up to this id. */
-  public void ordered(String depot, long greatestId) {
-    frontier.ordered(depot, greatestId);
+  /** From now on the depot's seals speak of these arrangements. */
+  public void ordered(String depot, ProgramSet arrangements) {
+    frontier.ordered(depot, arrangements);
   }
 
   /** What is about to be ordered. */
   public List<RowOrder.Wanted> wanted() {
-    store
-        .all()
-        .forEach(one -> one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one)));
     return store.all().stream()
-        .map(
-            one ->
-                new RowOrder.Wanted(
-                    one.id,
-                    one.spec(),
-                    store.orderedFloor(one),
-                    one.backfill.limit(),
-                    readers.of(one)))
+        .filter(
+            one -> one.supply.phase == Supply.Phase.DUE || one.supply.phase == Supply.Phase.ORDERED)
+        .map(this::order)
         .toList();
+  }
+
+  /** Orders some of those again, each from where it now is. */
+  public RowOrder order(String depot, ProgramSet arrangements) {
+    return new RowOrder(
+        arrangements.stream().map(store::get).filter(Objects::nonNull).map(this::order).toList(),
+        frontier.coverage(depot).retain(arrangements));
+  }
+
+  private RowOrder.Wanted order(SharedArrangement one) {
+    one.supply.phase = Supply.Phase.ORDERED;
+    one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one));
+    return new RowOrder.Wanted(
+        one.id, one.spec(), one.supply.selection(), store.orderedFloor(one), readers.of(one));
+  }
+
+  public RowHistory history() {
+    return history;
+  }
+
+  /** Whether the depot has yet to send some arrangement its past, or to be asked for it. */
+  public boolean isBehind(String depot) {
+    return !frontier.backfillingAt(depot).isEmpty();
+  }
+
+  public boolean isShortOfRoom() {
+    return store.room() != RowRoom.AMPLE;
+  }
+
+  public boolean isAnyBehind() {
+    return !frontier.backfilling().isEmpty();
   }
 
   /** To be called before other programs or arrangements are ordered. */
@@ -123,41 +133,29 @@ public final class RowIntake {
 
   /** Takes the rows among the items of one message, and says whether there were any. */
   public boolean take(String depot, List<Item> items) {
-    // Rows are appended together, since a larger batch hides more cache misses.
-    var batches = new LinkedHashMap<SharedArrangement, Out>();
-    for (Item item : items) {
-      if (item instanceof Item.Rows rows
-          && store.get(rows.arrangement()) instanceof SharedArrangement target
-          && frontier.admit(depot, rows)) {
-        batches.computeIfAbsent(target, _ -> new Out()).raw(rows.rows());
-      }
-    }
-    batches.forEach(
-        (target, rows) -> {
-          if (frontier.backfillingAt(depot).contains(target.id)) {
-            history.add(new HistoryRows.Batch(depot, target.id, rows.toBytes()));
-          } else {
-            append(target, rows.toBytes(), grown);
-          }
-        });
-    appendHistoryBeyond(MAX_HISTORY_BYTES);
-    return !batches.isEmpty();
+    return append(items, rows -> frontier.admit(depot, rows), _ -> grown);
   }
 
-  /** Whether rows of a backfill, or the seals that count them, wait for {@link #appendHistory}. */
-  public boolean hasHistory() {
-    return !history.isEmpty() || !relieved.isEmpty();
+  /** Appends the rows of a backfill. */
+  public void appendHistory(List<Item> items) {
+    var _ = append(items, _ -> true, target -> target.hasCaughtUp ? grown : withheld);
   }
 
-  /** Appends a few rows of backfills, and lets the seals take effect that have waited for them. */
-  public void appendHistory(long nowMillis) {
-    appendHistoryBeyond(history.bytes() - HISTORY_BYTES_A_TURN);
-    for (String depot : List.copyOf(relieved)) {
-      if (heldClaims.get(depot) instanceof DepotClaim claim) {
-        sealed(depot, claim, nowMillis);
-      }
-    }
-    relieved.clear();
+  /** A backfill has appended all the rows that these arrangements have of so much of a log. */
+  public void backfilled(String depot, ProgramSet arrangements, Reach reach, long nowMillis) {
+    ProgramSet left = arrangements.filter(store.ids()::contains);
+    left.forEach(id -> requireNonNull(store.get(id)).movedMillis = nowMillis);
+    frontier.backfilled(depot, left, reach);
+  }
+
+  /** Those that a backfill has taken further than the depot's live flow knows. */
+  public ProgramSet aheadOfLiveFlow(String depot) {
+    return frontier.aheadOfLiveFlow(depot);
+  }
+
+  /** The depot's last seal is from before a hand-over, so it is no reason for another backfill. */
+  public void forgetStranded(String depot, ProgramSet arrangements) {
+    frontier.forgetStranded(depot, arrangements);
   }
 
   /** Whether they are whole rows of their arrangement, if that still exists. */
@@ -171,22 +169,28 @@ public final class RowIntake {
     return frontier.couldClaim(depot, claim, store.ids());
   }
 
-  private void appendHistoryBeyond(long bytes) {
-    while (!history.isEmpty() && history.bytes() > bytes) {
-      HistoryRows.Batch batch = history.remove();
-      if (store.get(batch.arrangement()) instanceof SharedArrangement target) {
-        append(target, batch.rows(), target.hasCaughtUp ? grown : withheld);
-      }
-      if (!history.waitingAt(batch.depot()).contains(batch.arrangement())) {
-        relieved.add(batch.depot());
+  /**
+   * Each arrangement's rows are appended together, since a larger batch hides more cache misses.
+   */
+  private boolean append(
+      List<Item> items,
+      Predicate<Item.Rows> isNew,
+      Function<SharedArrangement, Set<SharedArrangement>> notedIn) {
+    var batches = new LinkedHashMap<SharedArrangement, List<byte[]>>();
+    for (Item item : items) {
+      if (item instanceof Item.Rows rows
+          && store.get(rows.arrangement()) instanceof SharedArrangement target
+          && isNew.test(rows)) {
+        batches.computeIfAbsent(target, _ -> new ArrayList<>()).add(rows.rows());
       }
     }
-  }
-
-  private void append(SharedArrangement target, byte[] rows, Set<SharedArrangement> noted) {
-    target.append(rows);
-    appended = true;
-    noted.add(target);
+    batches.forEach(
+        (target, rows) -> {
+          target.append(rows);
+          appended = true;
+          notedIn.apply(target).add(target);
+        });
+    return !batches.isEmpty();
   }
 
   /** The next cuts will cover all rows so far, and the readers will first be shown those. */
@@ -200,13 +204,7 @@ public final class RowIntake {
   }
 
   public void sealed(String depot, DepotClaim claim, long nowMillis) {
-    Set<Long> waiting = history.waitingAt(depot);
-    frontier.sealed(depot, claim, store.ids(), waiting, nowMillis);
-    if (waiting.isEmpty()) {
-      heldClaims.remove(depot);
-    } else {
-      heldClaims.put(depot, claim);
-    }
+    frontier.sealed(depot, claim, store.ids(), nowMillis);
   }
 
   /** By the id of an arrangement. */
@@ -224,9 +222,8 @@ public final class RowIntake {
   /**
    * The depot will send nothing again, so no other arrangement can be given the rows that it sent.
    */
-  public void fence(String depot, long nowMillis) {
-    appendHistoryBeyond(-1);
-    appendHistory(nowMillis);
+  public void fence(String depot) {
+
     frontier.fence(depot);
     store.all().forEach(one -> one.irreplaceableThrough = one.rows.greatestClock());
   }
@@ -268,7 +265,8 @@ public final class RowIntake {
   }
 
   private Cut cutOf(SharedArrangement one, Cut newest) {
-    one.hasCaughtUp |= !frontier.backfilling().contains(one.id);
+    one.hasCaughtUp |=
+        one.supply.phase == Supply.Phase.ORDERED && !frontier.backfilling().contains(one.id);
     if (withheld.contains(one)) {
       if (one.cut instanceof Cut before && !one.hasCaughtUp) {
         return before;
@@ -353,7 +351,7 @@ public final class RowIntake {
   }
 
   private long slowestOf(SharedArrangement one, Stream<String> depots) {
-    return depots.mapToLong(depot -> paceOf(depot, one)).min().orElse(Time.FOR_EVER);
+    return depots.mapToLong(depot -> history.closeOf(depot, one.id)).min().orElse(Time.FOR_EVER);
   }
 
   /** The streams of which the program's rows have no room, so that all wait for the slowest. */
@@ -361,28 +359,6 @@ public final class RowIntake {
     return withoutRoom.stream()
         .filter(one -> one.readers.stream().anyMatch(reader -> reader.name.program() == program))
         .mapToInt(one -> one.spec().stream());
-  }
-
-  /**
-   * How far the depot has closed the arrangement's stream. One that waits at a backfill's limit
-   * counts by its latest close of any stream, since only the others can raise that limit.
-   */
-  private long paceOf(String depot, SharedArrangement one) {
-    Reach reach = coverage(depot).of(one.id);
-    long close = reach.mark(one.spec().stream()).through();
-    boolean waits =
-        frontier.backfillingAt(depot).contains(one.id) && reach.horizon() >= one.backfill.limit();
-    return waits ? Math.max(close, reach.horizon()) : close;
-  }
-
-  /**
-   * Depots go somewhat past their limit, and at first it may lie far before their logs. So a row is
-   * early only if it is nearer to the present than to the limit, and within an hour of the present.
-   */
-  private static void expectRows(SharedArrangement one, long present) {
-    long limit = one.backfill.limit();
-    long halfway = Math.max(limit, limit / 2 + present / 2);
-    one.rows.arrivals().expectThrough(Math.max(halfway, Saturating.subtract(present, HOUR_MILLIS)));
   }
 
   /** How far a depot has come, if it is far behind with an arrangement that the program reads. */
@@ -409,38 +385,8 @@ public final class RowIntake {
 
   /** Reconsiders how far the depots may go with each arrangement. */
   public RowPace pace(Collection<String> depots, Predicate<String> isHeard, long nowMillis) {
-    long present = present();
-    List<SharedArrangement> behind =
-        frontier.backfilling().stream().sorted().map(store::get).filter(Objects::nonNull).toList();
-    var moving = new ArrayList<BackfillPacing.Backfill>();
-    Long2LongMap slowest =
-        history.bytes() > LOW_HISTORY_BYTES || store.room() == RowRoom.NONE
-            ? Long2LongMaps.EMPTY_MAP
-            : frontier.slowestBackfills(isHeard, this::limitOf, nowMillis);
-    for (SharedArrangement one : behind) {
-      // One that has a successor is fed too. A silent depot can keep its readers from moving (I5).
-      if (slowest.containsKey(one.id) && !outrunsReaders(one)) {
-        moving.add(
-            new BackfillPacing.Backfill(one.backfill, one.orderedMillis, slowest.get(one.id)));
-      }
-    }
-    BackfillPacing.advance(moving, present);
-    var limits = new TreeMap<Long, Long>();
-    behind.forEach(one -> limits.put(one.id, one.backfill.limit()));
-    for (SharedArrangement one : store.all()) {
-      if (limits.containsKey(one.id)) {
-        expectRows(one, present);
-      } else {
-        one.rows.arrivals().stop();
-      }
-    }
-    return new RowPace(limits, stops(depots, isHeard, nowMillis));
-  }
-
-  private long limitOf(long arrangement) {
-    return store.get(arrangement) instanceof SharedArrangement one
-        ? one.backfill.limit()
-        : Time.NEVER;
+    history.follow(isHeard);
+    return new RowPace(stops(depots, isHeard, nowMillis));
   }
 
   long present() {
@@ -453,8 +399,24 @@ public final class RowIntake {
 
   void added(SharedArrangement arrangement) {
     frontier.add(arrangement.id);
-    expectRows(arrangement, present());
+    RowHistory.expectRows(arrangement, present());
+  }
+
+  /** The arrangement now has all the rows that it wants of those others. */
+  void inherit(SharedArrangement copy, Collection<SharedArrangement> sources) {
+    frontier.inherit(copy.id, sources.stream().map(one -> one.id).toList());
+    copy.supply.phase = Supply.Phase.ORDERED;
+    copy.rows.arrivals().stop();
+    reorder();
+  }
+
+  void reorder() {
     generation++;
+  }
+
+  /** Of the largest depot. */
+  long mostFacts() {
+    return frontier.mostFacts();
   }
 
   void removedSome() {
@@ -475,14 +437,5 @@ public final class RowIntake {
 
   void restore(In in) {
     frontier.restore(in, List.copyOf(store.ids()));
-  }
-
-  /**
-   * Whether it holds far more than a window, and all its readers are still working through that.
-   */
-  private static boolean outrunsReaders(SharedArrangement one) {
-    long span = Saturating.subtract(one.backfill.limit(), one.floor);
-    return span / 2 - 2 * one.backfill.leadMillis() > one.windowMillis
-        && one.readers.stream().noneMatch(reader -> reader.owner.isAtRest());
   }
 }

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.FutureRows;
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.Manifest;
@@ -19,24 +20,30 @@ final class SharedArrangement {
   final long id;
   final Arrangement rows;
 
-  final BackfillWindow backfill;
   final FutureRows futureRows;
   final List<ArrangementReader> readers = new ArrayList<>();
 
-  /** It has every row from this clock on that its cut covers. The floor only rises. */
+  Supply supply;
+
+  /**
+   * It has all of its supply from this clock on that its cut covers. Once ordered, it only rises.
+   */
   long floor;
 
   /** Null until the twin has made cuts since the arrangement was created. */
   @Nullable Cut cut;
 
-  /** The longest window among the readers that have no more guards than it has. */
+  /** The longest window among the readers whose filters it has exactly. */
   long windowMillis;
 
   /** Whether there has been a cut at which no depot was far behind with it. */
   boolean hasCaughtUp;
 
-  /** By the steady clock. */
-  long orderedMillis;
+  /** The close that the slowest depot has reached, once its backfill has begun. */
+  long backfilledThrough = Time.NEVER;
+
+  /** By the steady clock, when it became due or a backfill last took it further. */
+  long movedMillis = Long.MIN_VALUE;
 
   long bytesReceived;
 
@@ -57,7 +64,8 @@ final class SharedArrangement {
     this.rows = rows;
     heapWhenFlushed = rows.heapBytes();
     this.floor = floor;
-    backfill = new BackfillWindow(floor);
+    supply = new Supply(rows.spec(), RowSelection.of(rows.spec()));
+
     futureRows = new FutureRows(rows);
   }
 
@@ -89,9 +97,26 @@ final class SharedArrangement {
    * Whether it has the rows and columns for a reader. One that wants only some of its rows must not
    * make it keep all of them for longer.
    */
-  boolean suits(ArrangedRead read) {
-    return spec().covers(read.spec())
-        && (spec().hasSameRows(read.spec()) || read.windowMillis() <= windowMillis);
+  boolean suits(ArrangedRead read, List<RowSelection.Equality> equalities) {
+    long window = read.windowMillis();
+    return supply.covers(read.spec(), equalities)
+        && (window <= windowMillis
+            || (hasExactly(equalities)
+                && (hasOneFilter() || WindowClass.of(window) == WindowClass.of(windowMillis))));
+  }
+
+  /** Whether it has the rows that meet the equalities for their own sake, and not among others. */
+  boolean hasExactly(List<RowSelection.Equality> equalities) {
+    return supply.filters().fewestTests(equalities).orElse(-1) == equalities.size();
+  }
+
+  boolean hasOneFilter() {
+    return supply.filters().size() == 1 || supply.filters().isWhole();
+  }
+
+  /** From this clock on it has the rows that meet the equalities. */
+  long floorFor(List<RowSelection.Equality> equalities) {
+    return Math.max(floor, supply.filters().since(equalities));
   }
 
   /**
@@ -103,17 +128,17 @@ final class SharedArrangement {
     return irreplaceableThrough != Time.NEVER && clock <= irreplaceableThrough;
   }
 
-  void widenFor(ArrangedRead read) {
-    if (spec().hasSameRows(read.spec())) {
+  void widenFor(ArrangedRead read, List<RowSelection.Equality> equalities) {
+    if (hasExactly(equalities)) {
       windowMillis = Math.max(windowMillis, read.windowMillis());
     }
   }
 
-  void append(byte[] encoded) {
+  void append(List<byte[]> pieces) {
     long before = rows.rows();
-    rows.append(encoded);
-    bytesReceived += encoded.length;
-    backfill.count(rows.rows() - before);
+    rows.append(pieces);
+    bytesReceived += pieces.stream().mapToLong(piece -> piece.length).sum();
+
     futureRows.countArrivals(rows.rows() - before);
   }
 

@@ -7,8 +7,10 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -227,8 +229,23 @@ final class BackfillCohort implements BackfillFlow.Owner {
   }
 
   @Override
-  public void take(BackfillFlow flow, List<Item> items) {
-    for (Item item : items) {
+  public Coverage coverage(String depot) {
+    return context.frontier.coverage(depot);
+  }
+
+  @Override
+  public Order order(String depot, ProgramSet programs) {
+    return context.frontier.order(depot, programs);
+  }
+
+  @Override
+  public void publish(String depot, ProgramSet programs, Coverage claimed) {
+    context.frontier.backfilled(depot, programs, claimed);
+  }
+
+  @Override
+  public void take(BackfillFlow flow, byte[] body) {
+    for (Item item : context.frontier.itemsOf(body)) {
       if (item instanceof Item.Shared shared) {
         share(flow, shared);
       } else if (item instanceof Item.Derived derived) {

@@ -6,7 +6,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
-import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
@@ -18,13 +18,25 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving end of one depot's pass for one cohort. What its seals claim takes effect only once
- * the tuples before them have been handed to the programs (I3).
+ * The receiving end of one depot's pass for some programs or arrangements. What its seals claim
+ * takes effect only once all that came before them has been handed out (I3).
  */
 final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
-  /** The cohort, which hands tuples out a few at a time. */
+  /** The {@link BackfillCohort} or {@link RowPass}, whose members the flow is for. */
   interface Owner {
-    void take(BackfillFlow flow, List<Item> items);
+    /** By member. */
+    Coverage coverage(String depot);
+
+    Order order(String depot, ProgramSet members);
+
+    /** The other flows wait this long for one that sends nothing. */
+    default long stallMillis() {
+      return FlowQueue.PATIENCE_MILLIS;
+    }
+
+    void take(BackfillFlow flow, byte[] body);
+
+    void publish(String depot, ProgramSet members, Coverage claimed);
 
     /** Runs the task once all that has been taken so far has been handed out. */
     void afterTaken(Runnable task);
@@ -55,10 +67,10 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     this.depot = depot;
     members = programs;
     heardAt = clock.steadyMillis();
-    queue = new FlowQueue(heardAt);
-    Coverage.Cursor coverage = frontier.coverage(depot).cursor();
+    queue = new FlowQueue(heardAt, owner.stallMillis());
+    Coverage.Cursor coverage = owner.coverage(depot).cursor();
     horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
-    Coverage.Cursor again = frontier.coverage(depot).cursor();
+    Coverage.Cursor again = owner.coverage(depot).cursor();
     reach =
         programs.stream()
             .map(again::of)
@@ -106,7 +118,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   void publish() {
     if (unpublished instanceof Coverage claimed) {
       unpublished = null;
-      frontier.backfilled(depot, members, claimed);
+      owner.publish(depot, members, claimed);
     }
   }
 
@@ -122,7 +134,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   }
 
   long factsLeft() {
-    Coverage coverage = frontier.coverage(depot);
+    Coverage coverage = owner.coverage(depot);
     return members.isEmpty()
         ? 0
         : coverage.usual().closedFacts() - coverage.of(members.id(0)).closedFacts();
@@ -144,7 +156,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   @Override
   public byte[] have() {
-    return frontier.order(depot, members).encode();
+    return owner.order(depot, members).encode();
   }
 
   @Override
@@ -159,7 +171,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   @Override
   public boolean take(byte[] body) {
-    owner.take(this, frontier.itemsOf(body));
+    owner.take(this, body);
     return true;
   }
 

@@ -19,7 +19,8 @@ import java.util.TreeSet;
 
 /**
  * Runs the cohorts, each of which makes one pass over the depots' logs for programs that are far
- * behind. {@link CohortPlanner} says which programs share one.
+ * behind. {@link CohortPlanner} says which programs share one. The {@link RowBackfills} do the same
+ * for arrangements.
  */
 final class BackfillScheduler {
   private static final long LOOK_MILLIS = 50;
@@ -33,6 +34,7 @@ final class BackfillScheduler {
   private final BackfillCohort.Context context;
   private final Alarm look;
   private final Alarm turn;
+  private final RowBackfills rows;
   private final CohortPlanner planner = new CohortPlanner();
 
   /** The programs that were too slow for their cohorts, until they wait for another. */
@@ -60,10 +62,16 @@ final class BackfillScheduler {
     this.context = context;
     this.turn = turn;
     look = new Alarm(context.host().clock(), this::look);
+    rows =
+        new RowBackfills(
+            context.host(), context.place(), context.frontier(), () -> ++lastNumber, turn);
   }
 
-  /** A seal of the depot's live flow has named programs that are far behind. */
+  /** A seal of the depot's live flow has named programs or arrangements that are far behind. */
   void reported(String depot) {
+    if (!context.frontier().rows().history().stranded(depot).isEmpty()) {
+      rows.reported();
+    }
     if (!context.frontier().stranded(depot).equals(assigned.getOrDefault(depot, ProgramSet.NONE))) {
       reporting.add(depot);
       lookWithin(planner.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
@@ -71,6 +79,7 @@ final class BackfillScheduler {
   }
 
   void receive(long number, String from, Forward message) {
+    rows.receive(number, from, message);
     for (BackfillCohort cohort : cohorts) {
       if (cohort.number() == number) {
         cohort.receive(from, message);
@@ -82,20 +91,25 @@ final class BackfillScheduler {
   /** Hands out what has been taken from the depot, and takes no more from it. */
   void abandon(String depot) {
     cohorts.forEach(cohort -> cohort.abandon(depot));
+    rows.abandon(depot);
   }
 
   boolean isBusy() {
-    return !cohorts.isEmpty();
+    return !cohorts.isEmpty() || rows.isBusy();
   }
 
   boolean has(long program) {
     return members.has(program);
   }
 
-  /**
-   * Lets a cohort take a little, and says whether one did. Every other turn goes to the shortest.
-   */
+  /** Takes a little of what the depots have sent, and says whether it did. */
   boolean work() {
+    boolean tookRows = rows.work();
+    return workOnCohorts() || tookRows;
+  }
+
+  /** Every other turn goes to the shortest. */
+  private boolean workOnCohorts() {
     shortestsTurn = !shortestsTurn;
     if (shortestsTurn) {
       var shortestFirst = new ArrayList<>(cohorts);
@@ -113,6 +127,7 @@ final class BackfillScheduler {
 
   void stop() {
     look.stop();
+    rows.stop();
     cohorts.forEach(BackfillCohort::stop);
   }
 

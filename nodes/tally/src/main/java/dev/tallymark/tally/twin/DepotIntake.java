@@ -172,7 +172,7 @@ final class DepotIntake {
   private boolean catchUpRound() {
     boolean took = catchUp();
     took |= backfills.work();
-    return frontier.appendHistoryRows() || took;
+    return took;
   }
 
   /** To be called at the end of a turn. Says whether a further one could let something in. */
@@ -199,7 +199,7 @@ final class DepotIntake {
   }
 
   boolean hasWaiting() {
-    return !late.isEmpty() || backfills.isBusy() || frontier.hasHistoryRows();
+    return !late.isEmpty() || backfills.isBusy();
   }
 
   void stop() {

@@ -15,7 +15,6 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.RowOrder;
-import dev.tallymark.node.link.RowPace;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
@@ -186,7 +185,7 @@ final class DepotSource implements Inlink.Receiver {
   /** Hears nothing more from it. */
   void fence() {
     if (!fenced) {
-      context.rows.fence(depot, now());
+      context.rows.fence(depot);
     }
     fenced = true;
     progress.abandon();
@@ -326,7 +325,9 @@ final class DepotSource implements Inlink.Receiver {
     ProgramSet joining =
         order.owesHandOver() ? changes.added().union(progress.aheadOfLiveFlow()) : changes.added();
     ProgramSet rows = ProgramSet.of(changes.rows().stream().map(RowOrder.Wanted::id).toList());
-    var rowOrder = new RowOrder(changes.rows(), context.rows.coverage(depot).retain(rows));
+    ProgramSet named =
+        order.owesHandOver() ? rows.union(context.rows.aheadOfLiveFlow(depot)) : rows;
+    var rowOrder = new RowOrder(wanted.rows(named), context.rows.coverage(depot).retain(named));
     return new Amendment(orderOf(joining, rowOrder), changes.removed(), changes.removedRows());
   }
 
@@ -427,10 +428,7 @@ final class DepotSource implements Inlink.Receiver {
       link().reopen();
       throw e;
     }
-    boolean onlyHistory =
-        claim.late()
-            || (!claim.rows().backfilling().isEmpty()
-                && claim.coverage().usual().marks().equals(coverage().usual().marks()));
+    boolean onlyHistory = claim.late();
     if (claim.coverage().usual().horizon() > coverage().usual().horizon()) {
       context.owner.closed(claim.coverage().usual().horizon());
     }
@@ -451,11 +449,7 @@ final class DepotSource implements Inlink.Receiver {
     stillness.heard(coverage.usual(), now());
     context.remarks.claimed(depot, claim);
     context.rows.sealed(depot, claim, now());
-    if (!claim.rows().backfilling().isEmpty() && context.terms.rowPace().equals(RowPace.FREE)) {
-      // The acknowledgement of this seal must carry terms, or the depot would not ask again.
-      context.pacer.pace();
-    }
-    if (!progress.stranded().isEmpty()) {
+    if (!progress.stranded().isEmpty() || !context.rows.history().stranded(depot).isEmpty()) {
       context.receiver.stranded(depot);
     }
     context.owner.covered(coverage, onlyHistory);
@@ -468,7 +462,7 @@ final class DepotSource implements Inlink.Receiver {
         order.couldCount(claim.amendments()), "a depot makes only the amendments that it was sent");
     if (order.sealed(claim.amendments())) {
       link().amended();
-      context.rows.ordered(depot, order.confirmed().lastArrangement());
+      context.rows.ordered(depot, order.confirmed().arrangements());
     }
     Subscriptions.Changes since = context.owner.subscriptions().since(order.confirmed());
     return since.added().isEmpty() && since.removed().isEmpty()

@@ -35,7 +35,7 @@ final class DepotStatus {
         || sources.stream()
             .allMatch(
                 source ->
-                    source.isCurrent()
+                    (source.isCurrent() && !context.rows().isBehind(source.depot()))
                         || !context.terms().rowPace().stops().isEmpty()
                         || source.isOutOfReach()
                         || source.progress().isExcused(programs, excused));

@@ -19,13 +19,19 @@ final class FlowQueue {
   private record Waiting(Message message, long since) {}
 
   /** A flow that has sent nothing for this long is not waited for by the others. */
-  private static final long PATIENCE_MILLIS = 3_000;
+  static final long PATIENCE_MILLIS = 3_000;
 
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Set<Ticket> tickets = new HashSet<>();
+  private final long patienceMillis;
   private long activeAt;
 
   FlowQueue(long now) {
+    this(now, PATIENCE_MILLIS);
+  }
+
+  FlowQueue(long now, long patienceMillis) {
+    this.patienceMillis = patienceMillis;
     activeAt = now;
   }
 
@@ -69,7 +75,7 @@ final class FlowQueue {
 
   /** Whether the flow has something to take, or has had lately. */
   boolean isActive(long now) {
-    return !waiting.isEmpty() || now - activeAt <= PATIENCE_MILLIS;
+    return !waiting.isEmpty() || now - activeAt <= patienceMillis;
   }
 
   /** A seal says all that the one just before it does, so of the two only the newer is kept. */

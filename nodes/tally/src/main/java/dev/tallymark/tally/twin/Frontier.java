@@ -51,7 +51,7 @@ final class Frontier implements DepotSource.Owner {
 
     void moved();
 
-    /** The depot's flow has left programs behind that only a backfill can move. */
+    /** The depot's flow has left programs or arrangements behind that only a backfill can move. */
     void stranded(String depot);
 
     /** Whether the depot has credit. */
@@ -308,19 +308,33 @@ final class Frontier implements DepotSource.Owner {
     covered(claimed, true);
   }
 
-  boolean hasHistoryRows() {
-    return rows.hasHistory();
+  RowIntake rows() {
+    return rows;
   }
 
-  /** Appends a few rows of the arrangements' backfills, and says whether there were any. */
-  boolean appendHistoryRows() {
-    if (!rows.hasHistory()) {
-      return false;
+  /** Old rows come faster than the terms are otherwise reconsidered. */
+  void paceRows() {
+    if (rows.isShortOfRoom()) {
+      pacer.pace();
+    } else {
+      pacer.soon();
     }
-    rows.appendHistory(host.clock().steadyMillis());
-    pacer.soon();
-    cuts.moved(true);
-    return true;
+  }
+
+  boolean isSilent(String depot) {
+    return isDormant() || source(depot).isSilent();
+  }
+
+  /** How to open a flow from the depot for the past of some arrangements. */
+  Order orderRows(String depot, ProgramSet arrangements) {
+    return source(depot).orderOf(ProgramSet.NONE, rows.order(depot, arrangements));
+  }
+
+  /** The arrangements have been given all their rows of so much of the depot's log. */
+  void rowsBackfilled(String depot, ProgramSet arrangements, Reach reach) {
+    rows.backfilled(depot, arrangements, reach, host.clock().steadyMillis());
+    furthest.heard(depot, reach.point());
+    covered(Coverage.level(reach), true);
   }
 
   /** Tells the depot that it has credit again. */

@@ -13,8 +13,11 @@ final class RowPacer {
   /** How soon the depots that wait with an arrangement hear that they may go on. */
   private static final long ROW_PACE_MILLIS = 10;
 
-  /** Pacing visits each backfilling arrangement at each depot, so it waits longer for so many. */
-  private static final int PLACES_A_MILLI = 400;
+  /**
+   * Pacing visits each depot for each arrangement that is short of room, so it waits longer for so
+   * many.
+   */
+  private static final int PLACES_A_MILLI = 50;
 
   private final Clock clock;
   private final RowIntake rows;
@@ -43,8 +46,8 @@ final class RowPacer {
     List<String> all = depots.get();
     RowPace pace = rows.pace(all, isHeard, clock.steadyMillis());
     terms.setRowPace(pace);
-    places = (long) all.size() * pace.limits().size();
-    if (!pace.equals(RowPace.FREE)) {
+    places = (long) all.size() * (1 + pace.stops().size());
+    if (!pace.equals(RowPace.FREE) || rows.isAnyBehind()) {
       soon();
     }
   }

@@ -40,9 +40,12 @@ final class Subscriptions {
     return programs;
   }
 
-  /** The greatest id of an arrangement, or -1. Later arrangements get greater ones. */
-  long lastArrangement() {
-    return rows.stream().mapToLong(Wanted::id).max().orElse(-1);
+  ProgramSet arrangements() {
+    return ProgramSet.of(rows.stream().map(Wanted::id).toList());
+  }
+
+  List<Wanted> rows(ProgramSet arrangements) {
+    return rows.stream().filter(wanted -> arrangements.has(wanted.id())).toList();
   }
 
   Changes since(Subscriptions older) {

@@ -34,6 +34,7 @@ import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
+import dev.tallymark.tally.arrange.SupplyLimits;
 import dev.tallymark.tally.copy.FencedState;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.disclose.DisclosureLimits;
@@ -187,7 +188,12 @@ public final class Twin {
     heartbeat = new Alarm(host.clock(), this::beat);
     var arrangements =
         new Arrangements(
-            host, genesis::schema, place, kennel.arrangementMemory(), ArrangementLimits.DEFAULT);
+            host,
+            genesis::schema,
+            place,
+            kennel.arrangementMemory(),
+            ArrangementLimits.DEFAULT,
+            SupplyLimits.DEFAULT);
     frontier =
         new Frontier(
             host,
@@ -604,7 +610,6 @@ public final class Twin {
     boolean catchesUp =
         !caughtUp
             && !sealsMoved
-            && !frontier.hasHistoryRows()
             && evaluations.areSettled()
             && frontier.refusals().isEmpty()
             && frontier.status().isCurrent(this::mayStayBehind);

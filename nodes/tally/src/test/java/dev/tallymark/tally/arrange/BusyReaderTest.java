@@ -35,7 +35,7 @@ class BusyReaderTest {
       silent(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 5 }.
       """;
 
-  static final class BusyOwner implements InputOwner {
+  static class BusyOwner implements InputOwner {
     boolean woken;
 
     @Override

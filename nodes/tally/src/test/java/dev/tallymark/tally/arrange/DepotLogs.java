@@ -96,13 +96,20 @@ final class DepotLogs {
     if (!(logs.get(depot).get(position) instanceof Fact fact) || streamOf(fact) != spec.stream()) {
       return Optional.empty();
     }
-    List<Object> row = spec.columns().stream().<Object>map(fact.values()::get).toList();
+    var row = new ArrayList<Object>(spec.columns().stream().map(fact.values()::get).toList());
+    wanted
+        .selection()
+        .blanks()
+        .forEach(at -> row.set(at, row.get(at) instanceof String ? "" : (Object) 0L));
+    long clock = (long) row.get(spec.clockIndex(genesis.schema()));
     boolean passes =
-        spec.guards().stream()
-            .allMatch(guard -> fact.values().get(guard.column()).equals(guard.value()));
-    return passes && (long) row.get(spec.clockIndex(genesis.schema())) >= wanted.since()
-        ? Optional.of(Values.encode(row))
-        : Optional.empty();
+        wanted.selection().filters().stream()
+            .filter(filter -> clock >= Math.max(filter.since(), wanted.since()))
+            .anyMatch(
+                filter ->
+                    filter.equalities().stream()
+                        .allMatch(test -> fact.values().get(test.column()).equals(test.value())));
+    return passes ? Optional.of(Values.encode(row)) : Optional.empty();
   }
 
   private List<List<List<Sent>>> derive(Engine.Setup setup) {

@@ -16,6 +16,7 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.seal.Cut;
@@ -23,14 +24,16 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.exchange.Mostly;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A new arrangement has been sent one row of its history, and a seal that counts it. */
+/** The live flow has left a new arrangement behind, and a backfill brings its one row. */
 class HistoryRowsTest {
   private static final String DEPOT = "d000";
+  private static final Reach END = new Reach(5, 0, List.of(), 9, List.of());
 
   private final Host host = new World(1).start("twin", made -> made).node();
   private final Arrangements arrangements =
@@ -45,7 +48,7 @@ class HistoryRowsTest {
   private long id;
 
   @BeforeEach
-  void sendOneRowAndItsSeal() throws IOException {
+  void strandANewArrangement() throws IOException {
     var _ = intake.order(DEPOT);
     var genesis = SmallFleet.genesis(BusyReaderTest.SCHEMA, 1, 0, 1, 1);
     var planned = Planned.of(new Deployment(1, "p", BusyReaderTest.SILENT, 0), genesis);
@@ -53,39 +56,30 @@ class HistoryRowsTest {
         arrangements.engine(
             planned, 1, reader, setup -> Optional.of(Engines.create(setup, (_, _) -> {})), false);
     id = intake.order(DEPOT).arrangements().getFirst().id();
-    var _ =
-        intake.take(DEPOT, List.of(new Item.Rows(id, 0, 0, 1, Values.encode(List.of("P1", 3L)))));
-    var reach = new Reach(5, 0, List.of(), 9, List.of());
-    intake.sealed(DEPOT, DepotClaim.ofBackfill(Coverage.level(reach), true), 0);
+    var stranded = new RowClaim(new TreeMap<>(Map.of(id, Reach.START)), List.of(id));
+    intake.sealed(DEPOT, claimWith(END, stranded), 0);
   }
 
   @Test
-  void theSealTakesEffectOnlyOnceTheRowHasBeenAppended() {
-    assertThat(arrangements.census().rows()).isZero();
+  void aLiveSealTakesNoArrangementBackFromWhereItsBackfillIs() {
     assertThat(position()).isZero();
+    assertThat(intake.history().stranded(DEPOT)).containsExactly(id);
 
-    intake.appendHistory(0);
-
-    assertThat(arrangements.census().rows()).isEqualTo(1);
-    assertThat(position()).isEqualTo(5);
-    assertThat(intake.hasHistory()).isFalse();
-  }
-
-  @Test
-  void aDepotThatIsFencedHasItsRowsAppendedFirst() {
-    intake.fence(DEPOT, 0);
+    backfill();
+    intake.sealed(
+        DEPOT,
+        claimWith(END, new RowClaim(new TreeMap<>(Map.of(id, Reach.START)), List.of(id))),
+        0);
 
     assertThat(arrangements.census().rows()).isEqualTo(1);
     assertThat(position()).isEqualTo(5);
+    assertThat(intake.aheadOfLiveFlow(DEPOT)).containsExactly(id);
   }
 
   @Test
   void aCutCoversRowsOfABackfillOnlyOnceTheirReadersAreTold() {
-    var reach = new Reach(5, 0, List.of(), 9, List.of());
-    var unfinished = new RowClaim(new TreeMap<>(), List.of(id));
-    intake.sealed(DEPOT, claimWith(reach, unfinished), 0);
     assertThat(cutIfRowsReach(1)).isEqualTo(level(1));
-    intake.appendHistory(0);
+    backfill();
 
     assertThat(cutIfRowsReach(9)).isEqualTo(level(1));
     assertThat(reader.woken).isFalse();
@@ -98,10 +92,16 @@ class HistoryRowsTest {
   @Test
   void theCutThatEndsABackfillIsNotHeldBack() {
     assertThat(cutIfRowsReach(1)).isEqualTo(level(1));
-    intake.appendHistory(0);
+    backfill();
+    intake.sealed(DEPOT, claimWith(END, RowClaim.NONE), 0);
 
     assertThat(cutIfRowsReach(9)).isEqualTo(level(9));
     assertThat(reader.woken).isTrue();
+  }
+
+  private void backfill() {
+    intake.appendHistory(List.of(new Item.Rows(id, 0, 0, 1, Values.encode(List.of("P1", 3L)))));
+    intake.backfilled(DEPOT, ProgramSet.of(List.of(id)), END, 0);
   }
 
   private Cut cutIfRowsReach(long time) {

@@ -386,9 +386,7 @@ final class SharedTwinTrial {
             List.of(),
             new RowClaim(reaches, List.of())),
         0);
-    while (intake.hasHistory()) {
-      intake.appendHistory(0);
-    }
+
     Cut nothing = logs.cut(new int[depots]);
     var ofRows = new Mostly<>(nothing);
     for (long id : reaches.keySet()) {

@@ -88,7 +88,8 @@ public final class Blinder {
                   .formatted(longest >> 10));
         }
         out.raw(values, copied, start - copied);
-        writeToken(values, reader.start(), reader.length(), out);
+        makeToken(values, reader.start(), reader.length());
+        Values.writeSymbol(out, token, 0, tokenLength);
         copied = reader.position();
         next++;
       }
@@ -102,8 +103,21 @@ public final class Blinder {
     return blinded;
   }
 
-  /** Writes the token of the text that lies here, in the form of {@link Values}. */
-  private void writeToken(byte[] utf8, int from, int length, Out target) {
+  /** How many bytes {@link #putToken} may need for a symbol of this length. */
+  public static int roomFor(int length) {
+    return Values.MAX_HEAD_BYTES + TokenCipher.maxTokenBytes(length);
+  }
+
+  /**
+   * Puts the token of the text that lies here at the start of the target, in the form of {@link
+   * Values}, and returns where it ends.
+   */
+  public int putToken(byte[] utf8, int from, int length, byte[] target) {
+    makeToken(utf8, from, length);
+    return Values.putSymbol(target, 0, token, 0, tokenLength);
+  }
+
+  private void makeToken(byte[] utf8, int from, int length) {
     if (length != valueLength || !Arrays.equals(utf8, from, from + length, value, 0, length)) {
       if (token.length < TokenCipher.maxTokenBytes(length)) {
         token = new byte[TokenCipher.maxTokenBytes(length)];
@@ -114,6 +128,5 @@ public final class Blinder {
       System.arraycopy(utf8, from, value, 0, length);
       valueLength = length;
     }
-    Values.writeSymbol(target, token, 0, tokenLength);
   }
 }

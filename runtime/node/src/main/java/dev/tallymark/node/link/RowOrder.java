@@ -1,6 +1,7 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
@@ -26,28 +27,38 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
   /**
    * @param id the twin's own number for it, which means nothing at any other twin
    * @param since facts with an earlier clock are left out
-   * @param limit while it is far behind, the depot stops at this close until the twin raises it
    * @param readers the programs that the depot's ledger charges with its rows
    */
-  public record Wanted(long id, ArrangementSpec spec, long since, long limit, ProgramSet readers) {
-    public Wanted(long id, ArrangementSpec spec, long since, long limit) {
-      this(id, spec, since, limit, ProgramSet.NONE);
+  public record Wanted(
+      long id, ArrangementSpec spec, RowSelection selection, long since, ProgramSet readers) {
+    public Wanted(long id, ArrangementSpec spec, long since) {
+      this(id, spec, RowSelection.of(spec), since, ProgramSet.NONE);
     }
 
-    /** Whether a flow that has this need not hear of the newer one. Terms carry the limit. */
+    /** Whether it is well-formed for the schema, and shows no private or blinded value (I1). */
+    public boolean isAllowedBy(Schema schema) {
+      return spec.isAllowedBy(schema) && selection.isAllowedBy(schema, spec);
+    }
+
+    /** Whether a flow that has this need not hear of the newer one. */
     public boolean serves(Wanted newer) {
       return since <= newer.since
-          && equals(new Wanted(newer.id, newer.spec, since, limit, newer.readers));
+          && equals(new Wanted(newer.id, newer.spec, newer.selection, since, newer.readers));
     }
 
     private void write(Out out) {
       spec.write(out.natural(id));
-      readers.write(out.signed(since).signed(limit));
+      selection.write(out);
+      readers.write(out.signed(since));
     }
 
     private static Wanted read(In in) {
       return new Wanted(
-          in.natural(), ArrangementSpec.read(in), in.signed(), in.signed(), ProgramSet.read(in));
+          in.natural(),
+          ArrangementSpec.read(in),
+          RowSelection.read(in),
+          in.signed(),
+          ProgramSet.read(in));
     }
   }
 

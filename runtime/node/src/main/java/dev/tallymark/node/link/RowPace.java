@@ -7,25 +7,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * How far a depot may go with a twin's arrangements. Each map gives a close, by the id of an
- * arrangement. The depot stops at its first close from that time on.
+ * How far a depot may go with a twin's arrangements.
  *
- * @param limits for arrangements that are far behind the log. A limit holds until a higher one
- *     comes.
- * @param stops for arrangements that are short of memory, wherever they are in the log. Each is a
- *     close of the arrangement's own stream
+ * @param stops by the id of an arrangement that is short of room, the close of its own stream at
+ *     which the depot stops
  */
-public record RowPace(SortedMap<Long, Long> limits, SortedMap<Long, Long> stops) {
-  public static final RowPace FREE =
-      new RowPace(Collections.emptySortedMap(), Collections.emptySortedMap());
+public record RowPace(SortedMap<Long, Long> stops) {
+  public static final RowPace FREE = new RowPace(Collections.emptySortedMap());
 
   public void write(Out out) {
-    writeCloses(limits, out);
+
     writeCloses(stops, out);
   }
 
   public static RowPace read(In in) {
-    return new RowPace(readCloses(in), readCloses(in));
+    return new RowPace(readCloses(in));
   }
 
   static void writeCloses(SortedMap<Long, Long> closes, Out out) {

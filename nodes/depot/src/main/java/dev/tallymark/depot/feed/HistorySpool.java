@@ -3,7 +3,6 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,21 +13,22 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What extracts give for old entries of the log, kept for the cohorts of all twins. History workers
- * evaluate each extract once, a segment of the log at a time, and the results wait on the disk. So
+ * The one reader of a lane's history. Backfills of programs and of arrangements, for all twins, and
+ * the depot's own engines each follow it with a {@link HistoryCursor}. History workers read a
+ * segment of the log once for all the cursors that are near, and the results wait on the disk. So
  * the cost does not depend on how many twins there are, or on how far apart they are.
  *
- * <p>It is a cache. Whatever it has dropped is evaluated again for a cohort that needs it.
+ * <p>It is a cache. Whatever it has dropped is evaluated again for a pass that needs it.
  */
-final class ExtractSpool {
+final class HistorySpool {
   /** Further results go to the disk. */
   private static final long SPILL_BYTES = 2 << 20;
 
   /** For what the disk does not take. */
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 24;
 
-  /** About what the log itself takes. */
-  private static final long BYTES_A_STORED_FACT = 20;
+  /** About what a row of each fact takes. */
+  private static final long BYTES_A_STORED_FACT = 24;
 
   private static final long MIN_BYTES = 16 << 20;
 
@@ -37,18 +37,20 @@ final class ExtractSpool {
 
   private static final long IDLE_MILLIS = 30_000;
   private static final int BYTES_A_JOB = 256;
-  private static final int SNAPSHOTS_KEPT = 32;
+  private static final int LISTS_KEPT = 16;
 
   /** The entries from {@code from} up to, but not including, {@code to}. */
   static final class Segment {
     final long from;
-    final long to;
 
-    /** Each has evaluated other extracts, or the same for later readers. */
-    final List<ExtractJob> jobs = new ArrayList<>(1);
+    /** It comes nearer if a job ends early. */
+    long to;
+
+    /** Each has evaluated other selectors, or the same for later readers. */
+    final List<HistoryJob> jobs = new ArrayList<>(1);
 
     /** The bytes of the jobs that are finished. */
-    final Map<ExtractJob, SpooledBytes> results = new LinkedHashMap<>(2);
+    final Map<HistoryJob, SpooledBytes> results = new LinkedHashMap<>(2);
 
     /** How many cursors are about to send it. It is not dropped meanwhile. */
     int pins;
@@ -63,29 +65,29 @@ final class ExtractSpool {
   }
 
   private final Works works;
-  private final Extracts extracts;
+
   private final Alarm idle;
   private final TreeMap<Long, Segment> segments = new TreeMap<>();
-  private final Set<SpoolCursor> cursors = new LinkedHashSet<>();
-  private final LinkedHashMap<BitSet, Extracts.Snapshot> snapshots =
+  private final Set<HistoryCursor> cursors = new LinkedHashSet<>();
+  private final LinkedHashMap<List<Subscription>, SubscriptionList> lists =
       new LinkedHashMap<>(16, 0.75f, true);
-  private WorkerExtracts.Pool pool;
+  private HistoryScanner.Pool pool;
   private long heapBytes;
   private long diskBytes;
 
-  ExtractSpool(Works works, Extracts extracts) {
+  HistorySpool(Works works) {
     this.works = works;
-    this.extracts = extracts;
+
     idle = new Alarm(works.host().clock(), this::clear);
-    pool = new WorkerExtracts.Pool(works);
+    pool = new HistoryScanner.Pool(works);
   }
 
-  void open(SpoolCursor cursor) {
+  void open(HistoryCursor cursor) {
     cursors.add(cursor);
     idle.cancel();
   }
 
-  void close(SpoolCursor cursor) {
+  void close(HistoryCursor cursor) {
     if (cursors.remove(cursor) && cursors.isEmpty()) {
       idle.within(IDLE_MILLIS);
     }
@@ -95,8 +97,8 @@ final class ExtractSpool {
   void clear() {
     List.copyOf(segments.values()).forEach(this::drop);
     cursors.clear();
-    snapshots.clear();
-    pool = new WorkerExtracts.Pool(works);
+    lists.clear();
+    pool = new HistoryScanner.Pool(works);
     idle.cancel();
   }
 
@@ -113,22 +115,22 @@ final class ExtractSpool {
   }
 
   /**
-   * Starts a job for these extracts. It also evaluates what the other passes lack that will come by
-   * soon, since reading the segment costs more than most extracts.
+   * Starts a job for these subscriptions. It also evaluates what the other passes lack that will
+   * come by soon, since reading the segment costs more than most selectors.
    */
-  ExtractJob evaluate(Segment segment, BitSet wanted) {
-    var slots = (BitSet) wanted.clone();
+  HistoryJob evaluate(Segment segment, List<Subscription> wanted) {
+    var all = new ArrayList<>(wanted);
     long end = works.log().length();
-    for (SpoolCursor other : cursors) {
+    for (HistoryCursor other : cursors) {
       if (other.planned() < segment.to && end - other.planned() <= 2 * (end - segment.from)) {
-        slots.or(other.lacking(segment));
+        all.addAll(other.lacking(segment));
       }
     }
     var job =
-        new ExtractJob(
+        new HistoryJob(
             segment.from,
             segment.to,
-            snapshotOf(slots),
+            listOf(all),
             pool,
             (finished, bytes) -> keep(segment, finished, bytes));
     segment.jobs.add(job);
@@ -136,29 +138,30 @@ final class ExtractSpool {
     return job;
   }
 
-  /** Workers keep an index for each snapshot, so an equal one is used again. */
-  private Extracts.Snapshot snapshotOf(BitSet slots) {
-    Extracts.Snapshot snapshot = snapshots.get(slots);
-    if (snapshot == null || snapshot.generation() != extracts.generation()) {
-      snapshot = extracts.snapshot(slots);
-      snapshots.put(slots, snapshot);
+  /** Workers keep an index for each list, so an equal one is used again. */
+  private SubscriptionList listOf(List<Subscription> wanted) {
+    var bySelector = new LinkedHashMap<Selector, Subscription>();
+    wanted.forEach(
+        one -> bySelector.merge(one.selector(), one.selector().widen(one), Subscription::union));
+    SubscriptionList list =
+        lists.computeIfAbsent(List.copyOf(bySelector.values()), SubscriptionList::new);
+    if (lists.size() > LISTS_KEPT) {
+      lists.pollFirstEntry();
     }
-    if (snapshots.size() > SNAPSHOTS_KEPT) {
-      snapshots.pollFirstEntry();
-    }
-    return snapshot;
+    return list;
   }
 
-  private void keep(Segment segment, ExtractJob job, byte[] bytes) {
+  private void keep(Segment segment, HistoryJob job, byte[] bytes) {
     var spooled = new SpooledBytes(bytes, works.host().disk().scratch());
     if (heapBytes + bytes.length > SPILL_BYTES) {
       spooled.spill();
     }
     segment.results.put(job, spooled);
+    segment.to = Math.min(segment.to, job.to());
     long onHeap =
         BYTES_A_JOB
             + spooled.heapBytes()
-            + job.pieces().stream().mapToLong(ExtractPiece::heapBytes).sum();
+            + job.pieces().stream().mapToLong(HistoryPiece::heapBytes).sum();
     segment.heapBytes += onHeap;
     heapBytes += onHeap;
     segment.diskBytes += spooled.diskBytes();
@@ -198,7 +201,7 @@ final class ExtractSpool {
 
   private void drop(Segment segment) {
     segments.remove(segment.from);
-    segment.jobs.forEach(ExtractJob::cancel);
+    segment.jobs.forEach(HistoryJob::cancel);
     segment.results.values().forEach(SpooledBytes::free);
     heapBytes -= segment.heapBytes;
     diskBytes -= segment.diskBytes;

@@ -36,7 +36,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Twins backfill over a log that has one fact for each time from 1 to 100. */
-class ExtractSpoolTest {
+class HistorySpoolTest {
   private static final Schema SCHEMA =
       Language.schema(new Source("schema", ".stream s(depot: symbol owner, at: time clock)"))
           .orElseThrow();

@@ -1,0 +1,127 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.RowScan;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.link.RowMatcher;
+import dev.tallymark.node.link.RowSelection;
+import dev.tallymark.node.link.RowSelection.Filter;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Fills a new arrangement with what some readers need of the ones that they read. When it has
+ * caught up, the new one has as much of each depot's log as the hindmost of those.
+ */
+final class RowCopy {
+  private final class Source {
+    final RowScan scan;
+
+    /** The rows that are copied from here, unless one of the earlier sources has them too. */
+    final RowMatcher wanted;
+
+    final RowMatcher copiedElsewhere;
+    final int[] positions;
+    final int clock;
+    final int[] starts;
+    long lastClock = Time.NEVER;
+
+    Source(SharedArrangement from, List<Filter> own, List<Filter> earlier, Schema schema) {
+      ArrangementSpec spec = from.spec();
+      scan = new RowScan(from.rows);
+      wanted = new RowMatcher(own, spec.columns()::indexOf);
+      copiedElsewhere = new RowMatcher(earlier, spec.columns()::indexOf);
+      positions = target.spec().positionsIn(spec);
+      clock = spec.clockIndex(schema);
+      starts = new int[spec.width() + 1];
+    }
+
+    byte[] select(byte[] rows) {
+      var out = new Out(rows.length);
+      var values = new Values.Reader();
+      values.open(rows);
+      while (values.hasMore()) {
+        starts[0] = values.position();
+        for (int i = 1; i < starts.length; i++) {
+          var _ = values.next();
+          starts[i] = values.position();
+        }
+        lastClock = Values.number(rows, starts[clock], 0);
+        if (wanted.passes(rows, starts, lastClock)
+            && !copiedElsewhere.passes(rows, starts, lastClock)) {
+          for (int position : positions) {
+            out.raw(rows, starts[position], starts[position + 1] - starts[position]);
+          }
+        }
+      }
+      return out.toBytes();
+    }
+  }
+
+  final SharedArrangement target;
+  final List<ArrangementReader> readers;
+  private final Map<SharedArrangement, Source> sources = new LinkedHashMap<>();
+
+  /** Each reader's arrangement has all the values of the spec. */
+  RowCopy(
+      ArrangementStore store,
+      Schema schema,
+      ArrangementSpec spec,
+      List<ArrangementReader> readers) {
+    this.readers = readers;
+    var filters = new LinkedHashMap<SharedArrangement, List<Filter>>();
+    for (ArrangementReader reader : readers) {
+      filters
+          .computeIfAbsent(reader.current, _ -> new ArrayList<>())
+          .add(new Filter(reader.equalities, reader.current.floorFor(reader.equalities)));
+    }
+    long floor =
+        filters.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(Filter::since)
+            .min()
+            .orElseThrow();
+    target = store.create(spec, floor);
+    var all = new ArrayList<Filter>();
+    filters.forEach(
+        (from, own) -> {
+          List<Filter> fewest = FilterSet.of(own).filters();
+          sources.put(from, new Source(from, fewest, all, schema));
+          all.addAll(fewest);
+        });
+    target.supply = new Supply(spec, new RowSelection(all, List.of()));
+    target.supply.phase = Supply.Phase.COPYING;
+    target.supply.isCopy = true;
+  }
+
+  Set<SharedArrangement> sources() {
+    return sources.keySet();
+  }
+
+  /**
+   * Takes so many rows of the source that is furthest back, so that the new arrangement is about in
+   * order of time. False if it has all the rows of every source.
+   */
+  boolean copySome(int count) {
+    var oldestFirst = new ArrayList<>(sources.values());
+    oldestFirst.sort(Comparator.comparingLong(source -> source.lastClock));
+    for (Source source : oldestFirst) {
+      byte[] rows = source.scan.next(count);
+      if (rows.length > 0) {
+        byte[] selected = source.select(rows);
+        if (selected.length > 0) {
+          target.append(List.of(selected));
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+}

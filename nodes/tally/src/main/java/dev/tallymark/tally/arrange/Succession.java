@@ -1,0 +1,105 @@
+package dev.tallymark.tally.arrange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.node.link.RowSelection.Equality;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides which readers are to move to a better arrangement, and what each arrangement is then
+ * still needed for.
+ */
+final class Succession {
+  private Succession() {}
+
+  /**
+   * The broadest first. Of those, a whole one that must keep its rows for ever anyway, and then the
+   * newest, which has all the columns of its elders.
+   */
+  static Comparator<SharedArrangement> preferenceFor(List<Equality> equalities) {
+    return Comparator.comparingInt(
+            (SharedArrangement one) -> one.supply.filters().fewestTests(equalities).orElseThrow())
+        .thenComparing(one -> !(one.supply.filters().isWhole() && one.keepsForEver()))
+        .thenComparingLong(one -> -one.id);
+  }
+
+  /** Gives each reader its successor, or none. */
+  static void choose(Collection<SharedArrangement> all) {
+    for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
+      List<ArrangementReader> readers = kin.stream().flatMap(one -> one.readers.stream()).toList();
+      kin.forEach(one -> one.windowMillis = 0);
+      for (ArrangementReader reader : readers) {
+        for (SharedArrangement one : kin) {
+          if (one.equals(reader.current)
+              || one.equals(reader.successor)
+              || mayLengthen(reader, one)) {
+            one.widenFor(reader.input.read(), reader.equalities);
+          }
+        }
+      }
+      readers.forEach(reader -> reader.successor = successor(kin, reader).orElse(null));
+    }
+  }
+
+  private static boolean mayLengthen(ArrangementReader reader, SharedArrangement one) {
+    return one.hasOneFilter()
+        && one.supply.covers(reader.input.read().spec(), reader.equalities)
+        && reader.mayReach(one);
+  }
+
+  private static Optional<SharedArrangement> successor(
+      List<SharedArrangement> kin, ArrangementReader reader) {
+    return kin.size() == 1
+        ? Optional.empty()
+        : kin.stream()
+            .filter(one -> one.suits(reader.input.read(), reader.equalities))
+            .filter(reader::mayReach)
+            .min(preferenceFor(reader.equalities))
+            .filter(best -> !best.equals(reader.current));
+  }
+
+  /**
+   * Stops the rows and values that no present or future reader needs (I1), and says whether there
+   * were any. Not while a checkpoint is under way, since a program in it may need them.
+   */
+  static boolean narrow(
+      Collection<SharedArrangement> all, Set<SharedArrangement> except, long now) {
+    var users = new LinkedHashMap<SharedArrangement, List<ArrangementReader>>();
+    all.forEach(one -> users.put(one, new ArrayList<>(one.readers)));
+    for (SharedArrangement one : all) {
+      for (ArrangementReader reader : one.readers) {
+        if (reader.successor != null) {
+          requireNonNull(users.get(reader.successor)).add(reader);
+        }
+      }
+    }
+    boolean any = false;
+    for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
+      for (SharedArrangement one : kin) {
+        List<ArrangementReader> own = requireNonNull(users.get(one));
+        // Unions keep each other's columns, or they could not be merged.
+        Stream<SharedArrangement> alike =
+            one.supply.filters().isWhole()
+                ? Stream.of(one)
+                : WindowClass.unionsLike(one.windowMillis, kin);
+        Stream<ArrangementSpec> tables =
+            alike
+                .flatMap(other -> requireNonNull(users.get(other)).stream())
+                .map(reader -> reader.input.read().spec());
+        if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(own, tables)) {
+          one.supply.noteUnread(one.rows.greatestClock(), now);
+          any = true;
+        }
+      }
+    }
+    return any;
+  }
+}

@@ -1,0 +1,239 @@
+package dev.tallymark.tally.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.node.link.RowSelection;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.tally.exchange.Mostly;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** When arrangements are ordered, merged and purged, behind one depot with a long log. */
+class SupplyTest {
+  private static final String DEPOT = "d000";
+  private static final long HOUR = 3_600_000;
+  private static final long PRESENT = 100 * HOUR;
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, x: number, y: number)"))
+          .orElseThrow();
+
+  private static final String LAST =
+      """
+      .decl last(parcel: symbol) .output last
+      last(p) :- scan{parcel: p, at: t%1$s}, !{ scan{parcel: p, at: u%1$s}, t < u, u <= t + %2$dh }.
+      """;
+
+  private final World world = new World(1);
+  private final Host host = world.start("twin", made -> made).node();
+  private final Arrangements arrangements = newArrangements();
+
+  private final RowIntake intake = arrangements.intake();
+  private long programs;
+  private long position;
+
+  SupplyTest() {
+    var _ = ordered();
+  }
+
+  @Test
+  void aBurstOfDeploysIsOrderedAsOneArrangement() throws IOException {
+    for (int n = 0; n < 100; n++) {
+      add(n < 50 ? ", x: " + n : ", y: " + n, 24, 50 * HOUR - n);
+      pass(100);
+      assertThat(ordered()).isEmpty();
+    }
+    pass(3_000);
+
+    assertThat(ordered()).hasSize(1);
+    assertThat(ordered().getFirst().selection().filters()).hasSize(100);
+    assertThat(ordered().getFirst().since()).isEqualTo(50 * HOUR - 99);
+    assertThat(arrangements.census().arrangements()).isOne();
+  }
+
+  @Test
+  void aBurstThatNeverEndsKeepsNobodyWaitingLongerThanAPassWouldTake() throws IOException {
+    for (int n = 0; n < 84; n++) {
+      add(", x: " + n, 24, 0);
+      pass(250);
+    }
+
+    assertThat(ordered()).hasSize(1);
+  }
+
+  @Test
+  void aProgramThatNeedsNoHistoryWaitsForNoBurst() throws IOException {
+    add("", 24, 0);
+    add("", 24, PRESENT);
+
+    assertThat(ordered()).extracting(RowOrder.Wanted::since).containsExactly(PRESENT);
+  }
+
+  @Test
+  void aSealSaysNothingOfAnArrangementThatIsStillGathering() throws IOException {
+    add("", 24, 0);
+    add("", 24, PRESENT);
+    var _ = ordered();
+
+    assertThat(intake.reaches(DEPOT, 1)).containsExactly(Reach.START);
+    assertThat(intake.isBehind(DEPOT)).isTrue();
+  }
+
+  @Test
+  void aRowThatTwoUnionsHaveIsKeptOnceWhenTheyAreMerged() throws IOException {
+    add(", x: 0, y: 0", 24, PRESENT);
+    add(", x: 1", 24, PRESENT);
+    send(List.of("both", PRESENT, 1L, 2L), List.of("only x", PRESENT, 1L, 0L));
+    add(", y: 2", 24, PRESENT);
+    send(List.of("both", PRESENT, 1L, 2L), List.of("only y", PRESENT, 0L, 2L));
+
+    pass(1_000);
+
+    assertThat(arrangements.census().arrangements()).isOne();
+    assertThat(arrangements.census().rows()).isEqualTo(3);
+  }
+
+  @Test
+  void aMergedUnionHasOnlyAsMuchOfALogAsItsHindmostSource() {
+    var frontier = new RowFrontier();
+    frontier.backfilled(
+        DEPOT, ProgramSet.of(List.of(0L)), new Reach(7, 0, List.of(), 0, List.of()));
+    frontier.backfilled(
+        DEPOT, ProgramSet.of(List.of(1L)), new Reach(5, 0, List.of(), 0, List.of()));
+
+    frontier.inherit(2, List.of(0L, 1L));
+
+    assertThat(frontier.coverage(DEPOT).of(2).position()).isEqualTo(5);
+  }
+
+  @Test
+  void rowsThatNobodyReadsArePurgedWithinAnHour() throws IOException {
+    long broad = add("", 24, PRESENT);
+    add(", x: 1", 24, PRESENT);
+    pass(1_000);
+    send(List.of("kept", PRESENT, 1L), List.of("purged", PRESENT, 2L));
+
+    arrangements.remove(broad);
+    pass(1_000);
+    assertThat(ordered().getFirst().selection().filters())
+        .noneMatch(filter -> filter.equalities().isEmpty());
+    pass(HOUR);
+
+    assertThat(arrangements.census().rows()).isOne();
+  }
+
+  @Test
+  void aNarrowReaderThatOutlastsABroadOneDoesNotKeepEveryRowForItsOwnWindow() throws IOException {
+    long broad = add("", 5_000, PRESENT);
+    add(", x: 1", 5_000, PRESENT);
+    add("", 1, PRESENT);
+    pass(1_000);
+    assertThat(ordered()).hasSize(1);
+
+    arrangements.remove(broad);
+    pass(1_000);
+
+    assertThat(ordered())
+        .extracting(wanted -> wanted.selection().filters().getFirst().equalities().size())
+        .containsExactly(0, 1);
+  }
+
+  @Test
+  void aRestoredUnionKnowsWhichRowsItHas() throws IOException {
+    add(", x: 1", 24, PRESENT);
+    add(", x: 2", 24, PRESENT + 1);
+    RowSelection before = ordered().getFirst().selection();
+    arrangements.beginCheckpoint();
+    Arrangements restored = newArrangements();
+
+    restored.restore(new In(arrangements.save()));
+
+    assertThat(restored.intake().wanted())
+        .extracting(RowOrder.Wanted::selection)
+        .containsExactly(before);
+  }
+
+  private Arrangements newArrangements() {
+    return new Arrangements(
+        host,
+        SCHEMA,
+        new LaneShard(Lane.NORMAL, 0),
+        new ArrangementMemory(Long.MAX_VALUE),
+        ArrangementLimits.DEFAULT);
+  }
+
+  private long add(String constants, int hours, long since) throws IOException {
+    var program = new Deployment(++programs, "p", LAST.formatted(constants, hours), since);
+    var _ =
+        arrangements.engine(
+            Planned.of(program, SmallFleet.genesis(SCHEMA, 1, 0, 1, 1)),
+            1,
+            new BusyReaderTest.BusyOwner() {
+              @Override
+              public boolean isAtRest() {
+                return true;
+              }
+            },
+            setup -> Optional.of(Engines.create(setup, (_, _) -> {})),
+            false);
+    return programs;
+  }
+
+  /** To the newest arrangement. */
+  private void send(List<?> row, List<?> other) {
+    byte[] rows = new Out().raw(Values.encode(row)).raw(Values.encode(other)).toBytes();
+    var _ =
+        intake.take(DEPOT, List.of(new Item.Rows(ordered().getLast().id(), position, 0, 2, rows)));
+  }
+
+  private void pass(long millis) {
+    world.run(millis);
+    for (int round = 0; round < 5; round++) {
+      var _ = arrangements.releaseGathered();
+      var _ = ordered();
+      arrangements.review();
+      while (arrangements.dropSome()) {}
+    }
+  }
+
+  /** The depot takes the order, and seals it at the end of a log of twenty million facts. */
+  private List<RowOrder.Wanted> ordered() {
+    List<RowOrder.Wanted> wanted = intake.order(DEPOT).arrangements();
+    var end =
+        new Reach(
+            ++position, 0, List.of(new Mark(PRESENT - 1, 20_000_000)), PRESENT - 1, List.of());
+    intake.sealed(DEPOT, DepotClaim.ofBackfill(Coverage.level(end), true), 0);
+    var cut =
+        new Mostly<>(Cut.level(new Roster(List.of(DEPOT)), SCHEMA.streams().size(), PRESENT - 1));
+    var _ = intake.restrict(cut, cut);
+    return wanted;
+  }
+}
