@@ -114,9 +114,9 @@ public final class Arrangement {
     return segments.rows();
   }
 
-  /** Nearly all of it is the write buffer, most of which {@link #flush} frees. */
+  /** That of the write buffer, most of which {@link #flush} frees. */
   public long heapBytes() {
-    return table.bufferBytes() + watches.unreservedBytes();
+    return table.bufferBytes();
   }
 
   public long diskBytes() {
@@ -149,7 +149,7 @@ public final class Arrangement {
 
   /** Tells those who listen of the rows from this position on. */
   private void announce(long first) {
-    if (!arrivals.isRunning() && watches.groups() == 0) {
+    if (!arrivals.isRunning() && watches.searchesPerRow() == 0) {
       return;
     }
     int most = (int) Math.min(KeyWatches.BATCH_ROWS, head() - first);

@@ -1,104 +1,176 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.engine.Pages;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongConsumer;
 
 /**
- * Hears of the rows that an arrangement gains for some keys. It keeps a Bloom filter of the keys'
- * hashes, so it hears of a few other rows too.
+ * Hears of the rows that an arrangement gains for some keys. It knows only the keys' hashes, so it
+ * hears of a few other rows too.
  */
-final class KeyWatch {
-  private final KeyWatches.Group group;
-  private final KeyFilter keys;
+abstract sealed class KeyWatch {
   private final int mostKeys;
   private final int mostRows;
   private final LongArrayList positions = new LongArrayList(0);
   private boolean lostRows;
 
   /** It can note so many rows between two calls of {@link #takeRows}. */
-  KeyWatch(KeyWatches.Group group, KeyFilter keys, int mostKeys, int mostRows) {
-    this.group = group;
+  private KeyWatch(int mostKeys, int mostRows) {
     this.mostKeys = mostKeys;
     this.mostRows = mostRows;
-    this.keys = keys;
   }
 
-  KeyWatches.Group group() {
-    return group;
-  }
+  abstract void add(long hash);
 
-  int capacity() {
+  /** Whether it will hear of every later row with this hash. */
+  abstract boolean has(long hash);
+
+  abstract boolean isEmpty();
+
+  /** Whether it has more keys than its capacity. */
+  abstract boolean isOverfull();
+
+  abstract long keyBytes();
+
+  /** The part of its memory that may be on the disk. */
+  abstract long pagedBytes();
+
+  abstract void close();
+
+  final int capacity() {
     return mostKeys;
   }
 
-  void add(long hash) {
-    keys.add(hash);
-    group.add(hash);
-  }
-
-  /** Some rows have been appended at these positions, with these hashes of their keys. */
-  void hear(long[] hashes, long[] appended, int count) {
-    if (keys.isEmpty()) {
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      if (keys.contains(hashes[i])) {
-        lostRows |= positions.size() == mostRows;
-        if (!lostRows) {
-          positions.add(appended[i]);
-        }
-      }
+  final void note(long position) {
+    lostRows |= positions.size() == mostRows;
+    if (!lostRows) {
+      positions.add(position);
     }
   }
 
-  /**
-   * Whether it will hear of every later row with this hash. That takes both filters, since a false
-   * positive of its own need not be one of its group's.
-   */
-  boolean has(long hash) {
-    return keys.contains(hash) && group.has(hash);
-  }
-
-  boolean isEmpty() {
-    return keys.isEmpty();
-  }
-
-  /** Whether it has so many keys that it hears of many other rows. */
-  boolean isOverfull() {
-    return keys.isOverfull();
-  }
-
-  boolean hasLostRows() {
+  final boolean hasLostRows() {
     return lostRows;
   }
 
-  boolean hasRows() {
+  final boolean hasRows() {
     return !positions.isEmpty();
   }
 
   /** Hands over the positions that it has heard of since the last call, in ascending order. */
-  void takeRows(LongConsumer taker) {
+  final void takeRows(LongConsumer taker) {
     positions.forEach(taker);
     forgetRows();
   }
 
-  void forgetRows() {
+  final void forgetRows() {
     positions.clear();
     lostRows = false;
   }
 
-  /** With the part of the group's filter that it has reserved. */
-  long bytes() {
-    return keys.bytes()
-        + group.bytesFor(mostKeys)
-        + (long) Long.BYTES * positions.elements().length;
+  final long bytes() {
+    return keyBytes() + (long) Long.BYTES * positions.elements().length;
   }
 
-  long pagedBytes() {
-    return keys.pagedBytes();
+  /** Its keys lie in an index that it shares. */
+  static final class Indexed extends KeyWatch {
+    private static final int BYTES_PER_KEY = 8;
+
+    private final WatchIndex index;
+    private final int number;
+    private int keys;
+
+    Indexed(WatchIndex index, int mostKeys, int mostRows) {
+      super(mostKeys, mostRows);
+      this.index = index;
+      number = index.admit(this);
+    }
+
+    @Override
+    void add(long hash) {
+      keys += index.add(number, hash) ? 1 : 0;
+    }
+
+    @Override
+    boolean has(long hash) {
+      return keys > 0 && index.has(number, hash);
+    }
+
+    @Override
+    boolean isEmpty() {
+      return keys == 0;
+    }
+
+    @Override
+    boolean isOverfull() {
+      return keys > capacity();
+    }
+
+    @Override
+    long keyBytes() {
+      return (long) BYTES_PER_KEY * keys;
+    }
+
+    @Override
+    long pagedBytes() {
+      return 0;
+    }
+
+    @Override
+    void close() {
+      index.dismiss(number, keys);
+    }
   }
 
-  void close() {
-    keys.clear();
+  /** Its keys lie in a Bloom filter in its program's pages. */
+  static final class Lone extends KeyWatch {
+    private final KeyFilter keys;
+
+    Lone(int mostKeys, int mostRows, Pages pages) {
+      super(mostKeys, mostRows);
+      keys = new KeyFilter(mostKeys, pages);
+    }
+
+    void hear(long[] hashes, long[] appended, int count) {
+      for (int i = 0; i < count; i++) {
+        if (keys.contains(hashes[i])) {
+          note(appended[i]);
+        }
+      }
+    }
+
+    @Override
+    void add(long hash) {
+      keys.add(hash);
+    }
+
+    @Override
+    boolean has(long hash) {
+      return keys.contains(hash);
+    }
+
+    @Override
+    boolean isEmpty() {
+      return keys.isEmpty();
+    }
+
+    @Override
+    boolean isOverfull() {
+      return keys.isOverfull();
+    }
+
+    @Override
+    long keyBytes() {
+      return keys.bytes();
+    }
+
+    @Override
+    long pagedBytes() {
+      return keys.pagedBytes();
+    }
+
+    @Override
+    void close() {
+      keys.clear();
+    }
   }
 }

@@ -56,22 +56,21 @@ class ArrangedWeightTest {
             taken[0] -= Pages.pageBytes();
           }
         };
-    KeyWatch watch = rows.watches().open(300_000, 10, pages);
+    KeyWatch watch = rows.watches().open(3_000_000, 10, pages);
     new SplittableRandom(1).longs(100_000).forEach(watch::add);
 
     assertThat(watch.bytes()).isPositive().isEqualTo(taken[0]);
-    assertThat(rows.watches().unreservedBytes()).isZero();
     rows.watches().close(watch);
     assertThat(taken[0]).isZero();
   }
 
   @Test
-  void theFirstMemberOfAGroupIsNotBilledForTheRoomOfOthers() {
-    KeyWatch watch = rows.watches().open(1 << 12, 10);
+  void aWatchIsBilledOnlyForItsOwnKeys() {
+    KeyWatch watch = rows.watches().open(1 << 12, 10, Pages.HEAP);
+    rows.watches().open(1 << 12, 10, Pages.HEAP).add(2);
     watch.add(1);
 
-    assertThat(watch.bytes()).isEqualTo(2 * 8 << 10);
-    assertThat(rows.watches().unreservedBytes()).isEqualTo(3 * 8 << 10);
+    assertThat(watch.bytes()).isEqualTo(8);
   }
 
   private void scanEachKey(long time) {

@@ -18,6 +18,7 @@ import dev.tallymark.storage.Manifest;
 import dev.tallymark.storage.MemoryFiles;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.StoredFile;
+import dev.tallymark.storage.key.KeyProbe;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.reflect.Proxy;
@@ -164,6 +165,15 @@ class ArrangementTest {
     assertThat(search(rows, twins.getFirst())).containsExactly(first);
     assertThat(search(rows, twins.getLast())).containsExactly(second);
 
+    var other = new Arrangement(SCHEMA, SCANS, small);
+    other.append(Values.encode(second));
+    long[] keys = {other.get(0, 0)};
+    rows.findLastRows(other, keys, 1, new KeyProbe(2));
+    assertThat(keys).as("its row here").containsExactly(1);
+    keys = new long[] {rows.get(0, 0), rows.get(1, 0)};
+    other.findLastRows(rows, keys, 2, new KeyProbe(2));
+    assertThat(keys).as("their rows there").containsExactly(Arrangement.NONE, 0);
+
     rows.dropOldestBelow(2);
     append(rows, "other", "d0", 9L, 1L);
     rows.dropOldestBelow(3);
@@ -173,6 +183,9 @@ class ArrangementTest {
     rows.append(Values.encode(first));
     var _ = rows.flush();
     while (rows.compactSome()) {}
+    assertThat(rows.get(rows.head() - 1, 0))
+        .as("its id")
+        .isNotEqualTo(rows.get(rows.head() - 2, 0));
     assertThat(search(rows, twins.getFirst())).containsExactly(first);
     assertThat(search(rows, twins.getLast())).containsExactly(second);
   }

@@ -2,9 +2,11 @@ package dev.tallymark.engine.arrange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Pages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -13,8 +15,9 @@ class KeyWatchesTest {
   private final long[] hashes = new SplittableRandom(1).longs(300).toArray();
 
   @Test
-  void hundredsOfWatchesFormAFewGroupsAndEachHearsOfItsOwnKey() {
-    List<KeyWatch> all = Stream.generate(() -> watches.open(96, 10)).limit(hashes.length).toList();
+  void hundredsOfWatchesShareOneSearchAndEachHearsOfItsOwnKey() {
+    List<KeyWatch> all =
+        Stream.generate(() -> watches.open(96, 10, Pages.HEAP)).limit(hashes.length).toList();
     for (int i = 0; i < hashes.length; i++) {
       all.get(i).add(hashes[i]);
     }
@@ -22,7 +25,7 @@ class KeyWatchesTest {
       watches.hear(new long[] {hashes[i]}, new long[] {i}, 1);
     }
 
-    assertThat(watches.groups()).isLessThanOrEqualTo(4);
+    assertThat(watches.searchesPerRow()).isOne();
     for (int i = 0; i < hashes.length; i++) {
       var heard = new ArrayList<Long>();
       all.get(i).takeRows(heard::add);
@@ -31,14 +34,19 @@ class KeyWatchesTest {
   }
 
   @Test
-  void watchesThatAreMadeAnewLeaveNoGroupsBehind() {
-    KeyWatch lasting = watches.open(96, 10);
-    for (int i = 0; i < 1_000; i++) {
-      watches.close(watches.open(96, 10));
+  void watchesThatAreMadeAnewLeaveNothingBehind() {
+    KeyWatch lasting = watches.open(96, 10, Pages.HEAP);
+    for (int i = 0; i < 20_000; i++) {
+      KeyWatch passing = watches.open(96, 10, Pages.HEAP);
+      assertThat(passing.has(hashes[0])).isFalse();
+      passing.add(hashes[0]);
+      lasting.add(hashes[i % hashes.length]);
+      watches.close(passing);
     }
-    assertThat(watches.groups()).isOne();
+    assertThat(LongStream.of(hashes).allMatch(lasting::has)).isTrue();
+    assertThat(watches.searchesPerRow()).isOne();
 
     watches.close(lasting);
-    assertThat(watches.groups()).isZero();
+    assertThat(watches.searchesPerRow()).isZero();
   }
 }

@@ -35,8 +35,11 @@ public final class KeyProbe {
 
   private int pendingCount;
 
-  /** Where the texts lie, or null while keys are searched by their ids. */
+  /** Where the texts lie, or null while keys are searched without them. */
   private byte @Nullable [] source;
+
+  /** It finds the texts of the keys that are being translated. */
+  private @Nullable KeyProbe origins;
 
   private byte[] storedText = {};
   private byte[] copiedTexts = {};
@@ -60,7 +63,7 @@ public final class KeyProbe {
   public long find(KeyIndex index, long firstId, byte[] text) {
     ids[0] = firstId;
     spans[0] = Spans.of(0, text.length);
-    search(index, 1, text);
+    search(index, 1, KeyIds.LAST_ORDINAL, text);
     return states[0];
   }
 
@@ -70,7 +73,7 @@ public final class KeyProbe {
 
   public long stateOf(KeyIndex index, long id) {
     ids[0] = id;
-    search(index, 1, null);
+    search(index, 1, 0, null);
     return states[0];
   }
 
@@ -86,13 +89,37 @@ public final class KeyProbe {
     for (int first = 0; first < count; first += ids.length) {
       int size = Math.min(ids.length, count - first);
       System.arraycopy(keys, first, ids, 0, size);
-      search(from, size, null);
-      if (!from.equals(to)) {
-        copyTexts(size);
-        search(to, size, copiedTexts);
+      if (from.equals(to)) {
+        search(to, size, 0, null);
+      } else {
+        search(to, size, KeyIds.LAST_ORDINAL, null);
+        compareTexts(from, to, keys, first, size);
       }
       System.arraycopy(states, 0, keys, first, size);
       release(size);
+    }
+  }
+
+  /** Only a key whose hash has been found needs its text. Nearly always it is the same key. */
+  private void compareTexts(KeyIndex from, KeyIndex to, long[] keys, int first, int count) {
+    KeyProbe own = origins == null ? new KeyProbe(ids.length) : origins;
+    origins = own;
+    int found = 0;
+    for (int slot = 0; slot < count; slot++) {
+      tried[found] = slot;
+      own.ids[found] = keys[first + slot];
+      found += states[slot] == KeyIds.NO_ROWS ? 0 : 1;
+    }
+    own.search(from, found, 0, null);
+    own.copyTexts(found);
+    own.release(found);
+    for (int i = 0; i < found; i++) {
+      int slot = tried[i];
+      long span = own.spans[i];
+      if (!hasText(tables[slot], places[slot], own.copiedTexts, span)) {
+        byte[] text = Arrays.copyOfRange(own.copiedTexts, Spans.start(span), Spans.end(span));
+        states[slot] = new KeyProbe(1).find(to, ids[slot], text);
+      }
     }
   }
 
@@ -106,7 +133,7 @@ public final class KeyProbe {
       int size = Math.min(ids.length, keys.size() - first);
       System.arraycopy(keys.ids, first, ids, 0, size);
       System.arraycopy(keys.spans, first, spans, 0, size);
-      search(index, size, keys.texts);
+      search(index, size, KeyIds.LAST_ORDINAL, keys.texts);
       for (int slot = 0; slot < size; slot++) {
         enter(index, slot, keys.texts, keys.positions[first + slot]);
       }
@@ -151,18 +178,19 @@ public final class KeyProbe {
     }
   }
 
-  private void search(KeyIndex index, int count, byte @Nullable [] texts) {
+  /** Finds keys by their ids, or with a spread by their hashes, or with texts by those too. */
+  private void search(KeyIndex index, int count, long spread, byte @Nullable [] texts) {
     source = texts;
     pendingCount = count;
     for (int slot = 0; slot < count; slot++) {
-      ids[slot] = texts == null ? ids[slot] : KeyIds.firstOf(ids[slot]);
+      ids[slot] &= ~spread;
       states[slot] = KeyIds.NO_ROWS;
       takenOrdinals[slot] = 0;
       tables[slot] = index.bufferOf(ids[slot]);
       pending[slot] = slot;
       tried[slot] = slot;
     }
-    searchTables(count, index.tail());
+    searchTables(count, spread, index.tail());
     for (int run = index.runCount() - 1; run >= 0 && pendingCount > 0; run--) {
       List<KeyBlock> blocks = index.blocksOfRun(run);
       int shift = KeyIds.BITS - Integer.numberOfTrailingZeros(blocks.size());
@@ -176,14 +204,13 @@ public final class KeyProbe {
         tables[tried[i]] = blocks.get((int) (ids[tried[i]] >>> shift));
       }
       if (passed > 0) {
-        searchTables(passed, index.tail());
+        searchTables(passed, spread, index.tail());
       }
     }
   }
 
   /** Looks for each of the keys that are to be tried in its table. */
-  private void searchTables(int count, long tail) {
-    long spread = source == null ? 0 : KeyIds.LAST_ORDINAL;
+  private void searchTables(int count, long spread, long tail) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += tables[tried[i]].touchBucket(ids[tried[i]]);
