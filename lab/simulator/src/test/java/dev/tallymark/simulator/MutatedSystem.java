@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -145,6 +146,15 @@ final class MutatedSystem extends ClassLoader {
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }
+  }
+
+  /** A check may load the classes once more, and must then get the edits too. */
+  @Override
+  public InputStream getResourceAsStream(String file) {
+    return compiled.get(file.replace(".class", "").replace('/', '.'))
+            instanceof ByteArrayOutputStream mutated
+        ? new ByteArrayInputStream(mutated.toByteArray())
+        : super.getResourceAsStream(file);
   }
 
   private byte[] bytesOf(String module, String name) throws IOException {
