@@ -1,5 +1,7 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.engine.arrange.SiftAhead;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
@@ -58,6 +60,10 @@ public final class Arrangements {
 
   /** To stay whole, an arrangement may keep this fraction of its window beyond that window. */
   private static final long SPARE_PART = 4;
+
+  private static final int ROWS_A_TASK = 2_048;
+  private static final int ROWS_AHEAD_A_WORKER = 32_768;
+  private static final long SIFT_AHEAD_MILLIS = 6;
 
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
@@ -216,6 +222,22 @@ public final class Arrangements {
               reader ->
                   reader.owner.stop(
                       "a node has no memory left for another arrangement; remove programs, or give it more heap"));
+    }
+  }
+
+  /** Has all workers sift the next rows of a few programs, each of which can use only one core. */
+  public void siftAhead(List<Long> programs) {
+    long mostRows = (long) ROWS_AHEAD_A_WORKER * workers().count() / programs.size();
+    var offers = new ArrayList<SiftAhead>();
+    for (long program : programs) {
+      byProgram
+          .getOrDefault(program, List.of())
+          .forEach(reader -> reader.input.offerNextRows(mostRows, offers::add));
+    }
+    if (workers().tasksFor(offers.stream().mapToInt(SiftAhead::rows).sum(), ROWS_A_TASK) > 1) {
+      long end = host.clock().steadyMillis() + SIFT_AHEAD_MILLIS;
+      BooleanSupplier mustStop = () -> host.clock().steadyMillis() >= end;
+      workers().run(offers.size(), (i, worker) -> offers.get(i).run(batchOf(worker), mustStop));
     }
   }
 

@@ -333,6 +333,9 @@ final class Evaluations {
    */
   boolean work(boolean crowded, LongPredicate backedUp) {
     LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
+    if (awake.leavesWorkersIdle()) {
+      arrangements.siftAhead(awake.all().toList());
+    }
     boolean more = awake.turn(mayRun, this::slice);
     for (List<Slice> given : slices) {
       given.forEach(this::afterSlice);

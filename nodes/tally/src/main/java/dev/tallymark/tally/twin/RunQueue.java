@@ -162,6 +162,15 @@ final class RunQueue {
     return !quick.isEmpty();
   }
 
+  /** Whether only long programs have work, and fewer than there are workers. */
+  boolean leavesWorkersIdle() {
+    return hadWorkLeft
+        && !isEmpty()
+        && size() < workers.count()
+        && entries.values().stream()
+            .allMatch(one -> one.round != quick || isBusy.test(one.program));
+  }
+
   boolean isCatchingUp(long program) {
     return entries.get(program) instanceof Entry entry && entry.round == catchingUp;
   }

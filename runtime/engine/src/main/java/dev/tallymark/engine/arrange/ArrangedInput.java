@@ -13,6 +13,7 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   }
 
   public abstract boolean hasNewRows();
+
+  /** Offers rows that are due to other workers, if those can sift them for it. */
+  public void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {}
 
   /** Starts from what the settled cut implies. Tuples that were handed over may come once more. */
   abstract void open();

@@ -104,15 +104,26 @@ final class FamilySift {
 
   /** The verdicts around a position. Null if it has none, and is not to begin or share any. */
   synchronized @Nullable Page pageAt(long position, boolean mayBegin) {
+    return mayBegin && members > 1
+        ? pageFor(position)
+        : pages.getAndMoveToLast(position >>> PAGE_BITS);
+  }
+
+  static long pageEnd(long position) {
+    return ((position >>> PAGE_BITS) + 1) << PAGE_BITS;
+  }
+
+  /** The same, begun if need be. */
+  synchronized Page pageFor(long position) {
     Page page = pages.getAndMoveToLast(position >>> PAGE_BITS);
-    if (page != null || !mayBegin || members < 2) {
+    if (page != null) {
       return page;
     }
     boolean isShort = families.spend(PAGE_BYTES);
     while (!pages.isEmpty()
         && (isShort
             || (pages.firstLongKey() + 1) << PAGE_BITS <= rows.tail()
-            || (!verdictsLast && pages.size() >= MOST_FLEETING_PAGES))) {
+            || ((!verdictsLast || members < 2) && pages.size() >= MOST_FLEETING_PAGES))) {
       pages.removeFirst();
       isShort = families.spend(-PAGE_BYTES);
     }

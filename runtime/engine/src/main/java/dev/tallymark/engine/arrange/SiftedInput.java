@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,13 @@ final class SiftedInput extends ArrangedInput {
   public boolean hasNewRows() {
     return (cursor != null && cursor.hasNewRows())
         || (joinedKeys != null && joinedKeys.hasNewRows());
+  }
+
+  @Override
+  public void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
+    if (cursor != null && hasRowsDue()) {
+      cursor.offerNextRows(mostRows, helpers);
+    }
   }
 
   @Override

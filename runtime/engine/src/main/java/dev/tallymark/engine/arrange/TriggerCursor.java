@@ -3,8 +3,10 @@ package dev.tallymark.engine.arrange;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.row.Segment;
+import java.util.ArrayList;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -63,6 +65,7 @@ final class TriggerCursor {
   private long queued;
 
   private int rangesAfterPurge;
+  private long rowsSinceHelp;
 
   // The range that is being sifted, how far, up to which clock, and the least clock that it
   // skipped.
@@ -196,12 +199,40 @@ final class TriggerCursor {
         }
       }
     }
+    rowsSinceHelp += end - position;
     position = end;
     if (position == range.end) {
       current = null;
       skipped.ifPresent(from -> ranges.add(new Range(range.start, range.end, from)));
     }
     return sifted;
+  }
+
+  /** Offers its next rows: a few more than it has got through since it was last asked. */
+  void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
+    long wanted = Math.min(mostRows, rowsSinceHelp + rowsSinceHelp / 4);
+    rowsSinceHelp = 0;
+    if (order != null || !(filter.denseFamily() instanceof FamilySift family)) {
+      return;
+    }
+    var next = new ArrayList<Range>();
+    wanted -=
+        current == null || wanted == 0 ? 0 : offer(current, position, wanted, family, helpers);
+    while (wanted > 0 && ranges.peek() instanceof Range range && range.due() <= limit) {
+      next.add(ranges.remove());
+      wanted -= offer(range, range.start, wanted, family, helpers);
+    }
+    ranges.addAll(next);
+  }
+
+  private long offer(
+      Range range, long start, long mostRows, FamilySift family, Consumer<SiftAhead> helpers) {
+    long end = Math.min(range.end, start + mostRows);
+    for (long at = start; at < end && at >= arrangement.tail(); at = FamilySift.pageEnd(at)) {
+      long to = Math.min(end, FamilySift.pageEnd(at));
+      helpers.accept(new SiftAhead(family, clock, at, to, range.from, limit));
+    }
+    return end - start;
   }
 
   /** Shows what the earliest ranges would hand over, within bounds, and leaves them queued. */

@@ -71,6 +71,7 @@ final class TriggerFilter {
   /** The verdicts on the batch that was selected last, if they are shared. */
   private FamilySift.@Nullable Page page;
 
+  private boolean isDense;
   private final long leastClock;
 
   private final Optional<VariableWait> variableWait;
@@ -141,10 +142,16 @@ final class TriggerFilter {
     Segment segment = sifted.segmentAt(from);
     long start = segment.start();
     long end = start + guards.select(batch, segment, (int) (from - start), (int) (to - start));
-    if (family != null && (batch.rows.size - 1L) * SPARSEST_SHARED >= end - from) {
+    isDense = (batch.rows.size - 1L) * SPARSEST_SHARED >= end - from;
+    if (family != null && isDense) {
       page = family.pageAt(from, true);
     }
     return page == null ? end : page.select(batch, from, to);
+  }
+
+  /** Null if it has none, or if its constants find its rows sooner than pages would. */
+  @Nullable FamilySift denseFamily() {
+    return guards == null || isDense ? family : null;
   }
 
   /** Lets only the rows pass that have one of these symbols in a column of the table. */

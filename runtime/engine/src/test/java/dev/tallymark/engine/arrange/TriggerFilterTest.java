@@ -112,6 +112,26 @@ class TriggerFilterTest {
   }
 
   @Test
+  void otherWorkersSiftAheadOfALoneProgramWhichFindsTheSameRows() {
+    LongStream.range(0, 40_000).forEach(at -> scan("p" + at / 10, "d0", at, 1));
+    TriggerFilter lone = filterOf(SILENT.formatted(9), 0);
+    List<Long> unaided = survivorsOf(lone);
+    long unaidedWork = batch.work;
+
+    var survivors = new TreeSet<Long>();
+    var helpers = new RowBatch(ArrangementLimits.DEFAULT);
+    var cursor = new TriggerCursor(rows, lone, 0);
+    cursor.queueNewRows(0);
+    while (cursor.hasRowsThrough(Time.FOR_EVER)) {
+      var _ = cursor.siftNext(batch, Time.FOR_EVER, survivors::add);
+      cursor.offerNextRows(10_000, offer -> offer.run(helpers, () -> false));
+    }
+
+    assertThat(survivors).containsExactlyElementsOf(unaided).hasSize(4_000);
+    assertThat(batch.work - unaidedWork).isLessThan(unaidedWork / 2);
+  }
+
+  @Test
   void symbolsWithOneHashAreUnequal() {
     List<String> depots = Collisions.of(Symbols::wordOf);
     scan("a", depots.getFirst(), 10, 1);

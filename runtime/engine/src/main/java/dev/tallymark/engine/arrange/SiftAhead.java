@@ -1,0 +1,59 @@
+package dev.tallymark.engine.arrange;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Some rows that a program is about to sift, for a worker that has nothing else to do. The verdicts
+ * go to a page of the {@link FamilySift}, where the program finds them. It only saves the program
+ * time, so it may be left undone or stop anywhere.
+ */
+public final class SiftAhead {
+  private final FamilySift family;
+  private final BatchExpression clock;
+  private final long start;
+  private final long end;
+  private final long earliest;
+  private final long latest;
+
+  /** The positions are of one segment and one page. Rows with other clocks are left alone. */
+  SiftAhead(
+      FamilySift family, BatchExpression clock, long start, long end, long earliest, long latest) {
+    this.family = family;
+    this.clock = clock;
+    this.start = start;
+    this.end = end;
+    this.earliest = earliest;
+    this.latest = latest;
+  }
+
+  public int rows() {
+    return (int) (end - start);
+  }
+
+  /** Before any arrangement changes. Several may run at once. */
+  public void run(RowBatch batch, BooleanSupplier mustStop) {
+    if (mustStop.getAsBoolean()) {
+      return;
+    }
+    FamilySift.Page page = family.pageFor(start);
+    long position = start;
+    do {
+      position = page.select(batch, position, end);
+      if (batch.rows.size > 0) {
+        keepDue(batch);
+        page.sift(batch);
+      }
+    } while (position < end && !mustStop.getAsBoolean());
+  }
+
+  private void keepDue(RowBatch batch) {
+    RowBatch.Selection rows = batch.rows;
+    long[] clocks = clock.evaluate(batch, rows, 0);
+    int kept = 0;
+    for (int i = 0; i < rows.size; i++) {
+      rows.slots[kept] = rows.slots[i];
+      kept += earliest <= clocks[i] && clocks[i] <= latest ? 1 : 0;
+    }
+    rows.size = kept;
+  }
+}
