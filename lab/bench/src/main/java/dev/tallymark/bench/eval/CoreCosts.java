@@ -82,7 +82,8 @@ public final class CoreCosts {
   private void deployGradually(List<Source> sources, long step) {
     var deployed = new ArrayList<Deployment>();
     for (List<Source> some : sources.stream().gather(windowFixed(DEPLOYS_PER_SECOND)).toList()) {
-      deployed.addAll(fleet.deploy(some, START));
+      fleet.world.after(
+          fleet.world.random().nextInt(1_000), () -> deployed.addAll(fleet.deploy(some, START)));
       fleet.closeAfter(step);
     }
     closeUntilLive(new ProgressWaits(fleet, deployed), step);

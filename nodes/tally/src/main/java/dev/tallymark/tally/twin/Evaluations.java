@@ -112,6 +112,7 @@ final class Evaluations {
   private final Runnable again;
   private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
   private Present present = Present.of(List.of());
+  private long urgentSince = Long.MIN_VALUE;
   private long urgentUntil = Long.MIN_VALUE;
   private boolean hasUrgentCut;
   private long version;
@@ -255,6 +256,15 @@ final class Evaluations {
     return clock.steadyMillis() < urgentUntil || !Present.of(newer.values()).equals(present);
   }
 
+  /**
+   * Whether the last depot has just closed. Live answers then take several messages, each of which
+   * waits for the end of a turn, so backfills take short ones. Closes that keep coming do not
+   * prolong that.
+   */
+  boolean arePassingOnAClose() {
+    return clock.steadyMillis() < urgentSince + URGENT_MILLIS;
+  }
+
   /** Whether the live programs have finished an urgent cut, which has yet to be stated. */
   boolean haveUrgentNews() {
     return hasUrgentCut && !awake.hasQuick();
@@ -277,8 +287,12 @@ final class Evaluations {
     inputs = newer;
     Present before = present;
     present = Present.of(newer.values());
-    urgentUntil = present.equals(before) ? urgentUntil : clock.steadyMillis() + URGENT_MILLIS;
-    hasUrgentCut |= clock.steadyMillis() < urgentUntil;
+    long now = clock.steadyMillis();
+    if (!present.equals(before)) {
+      urgentSince = now < urgentUntil ? urgentSince : now;
+      urgentUntil = now + URGENT_MILLIS;
+    }
+    hasUrgentCut |= now < urgentUntil;
     uncut.clear();
   }
 
@@ -333,10 +347,11 @@ final class Evaluations {
    */
   boolean work(boolean crowded, LongPredicate backedUp) {
     LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
-    if (awake.leavesWorkersIdle()) {
+    boolean isBrief = arePassingOnAClose();
+    if (!isBrief && awake.leavesWorkersIdle()) {
       arrangements.siftAhead(awake.all().toList());
     }
-    boolean more = awake.turn(mayRun, this::slice);
+    boolean more = awake.turn(mayRun, this::slice, isBrief);
     for (List<Slice> given : slices) {
       given.forEach(this::afterSlice);
       given.clear();

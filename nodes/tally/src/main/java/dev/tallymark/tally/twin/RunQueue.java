@@ -181,8 +181,13 @@ final class RunQueue {
 
   /** Says whether any that may run is still here. Both functions are called on the workers. */
   boolean turn(LongPredicate mayRun, Slice slice) {
+    return turn(mayRun, slice, false);
+  }
+
+  /** A turn that {@code isBrief} ends as soon as it can once no quick program has work. */
+  boolean turn(LongPredicate mayRun, Slice slice, boolean isBrief) {
     if (!isEmpty()) {
-      new Turn(mayRun, slice).run();
+      new Turn(mayRun, slice, isBrief).run();
     }
     hadWorkLeft = !isEmpty() && entries.keySet().longStream().anyMatch(mayRun);
     return hadWorkLeft;
@@ -211,11 +216,15 @@ final class RunQueue {
   private final class Turn {
     private final LongPredicate mayRun;
     private final Slice slice;
+    private final boolean isBrief;
 
     /** Those that have been removed, or may not run. */
     private final List<Entry> setAside = new ArrayList<>();
 
-    Turn(LongPredicate mayRun, Slice slice) {
+    private int quickStints;
+
+    Turn(LongPredicate mayRun, Slice slice, boolean isBrief) {
+      this.isBrief = isBrief;
       this.mayRun = mayRun;
       this.slice = slice;
     }
@@ -225,13 +234,14 @@ final class RunQueue {
       int wanted =
           Math.min(workers.count(), workers.tasksFor(size(), hadWorkLeft ? 1 : PROGRAMS_A_WORKER));
       var first = new ArrayList<Stint>();
-      while (first.size() < wanted && take() instanceof Stint stint) {
+      while (first.size() < wanted && handOut() instanceof Stint stint) {
         first.add(stint);
       }
       isHurried |= first.size() == 1;
       long share = isHurried ? QUICK_WORK_A_TURN : UNHURRIED_WORK_A_TURN;
       turnEndsAt =
           steadyMillis.getAsLong() + (isHurried ? QUICK_MILLIS_A_TURN : UNHURRIED_MILLIS_A_TURN);
+      endSoonIfBrief();
       workers.run(first.size(), (task, worker) -> work(first.get(task), share, worker));
       for (Entry entry : setAside) {
         entry.isOut = false;
@@ -283,7 +293,21 @@ final class RunQueue {
       again.clear();
       aside.clear();
       charge(done);
-      return isTurnOver() ? null : take();
+      quickStints -= done.round == quick ? 1 : 0;
+      endSoonIfBrief();
+      return isTurnOver() ? null : handOut();
+    }
+
+    private @Nullable Stint handOut() {
+      Stint stint = take();
+      quickStints += stint != null && stint.round == quick ? 1 : 0;
+      return stint;
+    }
+
+    private void endSoonIfBrief() {
+      if (isBrief && quickStints == 0 && !hasQuick()) {
+        turnEndsAt = Math.min(turnEndsAt, steadyMillis.getAsLong() + 1);
+      }
     }
   }
 
