@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
@@ -114,49 +113,12 @@ public final class CoreCosts {
     play.run();
     double millis = times.millisOf("shard-0-normal") + times.millisOf("shard-1-normal");
     System.out.printf(
-        "%tT %2d cores, %-9s %7.0f ms, of which %6.0f outside %6d phases, which kept %.1f cores busy%n",
+        "%tT %2d cores, %-8s %6.0f ms: %.0f outside phases%s%n",
         System.currentTimeMillis(),
         workers.count(),
         part,
         millis,
-        millis - workers.phaseNanos / 1e6,
-        workers.phases,
-        workers.taskNanos.doubleValue() / workers.phaseNanos);
-  }
-
-  private static final class TimedWorkers implements Workers {
-    private final Workers real;
-    final LongAdder taskNanos = new LongAdder();
-    long phaseNanos;
-    long phases;
-
-    TimedWorkers(Workers real) {
-      this.real = real;
-    }
-
-    void clear() {
-      taskNanos.reset();
-      phaseNanos = 0;
-      phases = 0;
-    }
-
-    @Override
-    public int count() {
-      return real.count();
-    }
-
-    @Override
-    public void run(int tasks, Task task) {
-      long start = System.nanoTime();
-      real.run(
-          tasks,
-          (number, worker) -> {
-            long begun = System.nanoTime();
-            task.run(number, worker);
-            taskNanos.add(System.nanoTime() - begun);
-          });
-      phaseNanos += System.nanoTime() - start;
-      phases += Math.min(tasks, 1);
-    }
+        millis - workers.millis(),
+        workers.describeThoseOver(millis / 50));
   }
 }

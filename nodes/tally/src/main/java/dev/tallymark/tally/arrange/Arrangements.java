@@ -1,7 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.engine.arrange.SiftAhead;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
@@ -12,6 +10,7 @@ import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.engine.arrange.RowBatch;
+import dev.tallymark.engine.arrange.SiftAhead;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

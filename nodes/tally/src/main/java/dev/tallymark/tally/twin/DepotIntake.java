@@ -159,7 +159,8 @@ final class DepotIntake {
                   .allMatch(id -> evaluations.isCatchingUp(id) || evaluations.isBusy(id));
       long millisARound =
           ROUND_MILLIS * (onlyBusy && !evaluations.areAtRest() ? 1 : TURNS_A_CATCH_UP);
-      long rounds = Math.min(1 + waited / millisARound, evaluations.arePassingOnAClose() ? 1 : MOST_ROUNDS);
+      long rounds =
+          Math.min(1 + waited / millisARound, evaluations.arePassingOnAClose() ? 1 : MOST_ROUNDS);
       for (caughtUpSome = false; rounds > 0 && catchUpRound(); rounds--) {
         caughtUpSome = true;
       }

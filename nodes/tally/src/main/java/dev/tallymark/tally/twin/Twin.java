@@ -526,7 +526,8 @@ public final class Twin {
     }
     boolean more =
         evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), this::awaitsDisclosure);
-    upkeep.step(evaluations.all().size(), evaluations.areAtRest() && !evaluations.arePassingOnAClose());
+    upkeep.step(
+        evaluations.all().size(), evaluations.areAtRest() && !evaluations.arePassingOnAClose());
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
