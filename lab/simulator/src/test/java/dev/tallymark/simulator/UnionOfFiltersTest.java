@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +87,21 @@ class UnionOfFiltersTest {
     closeAll();
 
     assertThat(fleet.answers("t0", again)).hasSize(EACH + 1);
+  }
+
+  @Test
+  void aFurtherReaderOfAUnionDoesNotHaveItsFiltersSentAgain() {
+    ofStatus("a");
+    ofStatus("an unusual status");
+    sent.clear();
+
+    Deployment further = add("further", "status: \"a\"", 0);
+    fleet.scan("new", "d000", 90 * HOUR, "a");
+    closeAll();
+
+    assertThat(fleet.answers("t0", further)).hasSize(EACH + 1);
+    assertThat(sent).filteredOn(message -> message.topic() == Topic.FLOW_REPLY)
+        .noneMatch(message -> new String(message.body(), UTF_8).contains("an unusual status"));
   }
 
   @Test

@@ -409,9 +409,13 @@ final class Feed {
 
     @Override
     public boolean amend(byte[] change) {
-      Amendment amendment = Amendment.decode(change);
-      Order joining = amendment.joining();
-      if (!(readers.get(twin) instanceof LogReader reader) || !mayServe(twin, joining)) {
+      Amendment sent = Amendment.decode(change);
+      if (!(readers.get(twin) instanceof LogReader reader)) {
+        return false;
+      }
+      Order joining = reader.complete(sent.joining());
+      var amendment = new Amendment(joining, sent.leavingPrograms(), sent.leavingRows());
+      if (!mayServe(twin, joining)) {
         return false;
       }
       Admission admission = Admission.of(joining, log, parts());

@@ -111,7 +111,11 @@ final class LogReader implements Outlink.Cursor {
     return this;
   }
 
-  /** {@code ordered} are all the flow's programs from now on. */
+  Order complete(Order joining) {
+return joining.withRows(rows.complete(joining.rows()));
+}
+
+/** {@code ordered} are all the flow's programs from now on. */
   void amend(Amendment amendment, ProgramSet ordered, long now) {
     Order joining = amendment.joining();
     if (!joining.programs().stream().allMatch(pack::isOrdered)) {

@@ -83,7 +83,8 @@ final class RowFeed {
   /** By position. Every seal names them, and their entries are on the disk. */
   private final Map<Long, Reach> strandedReaches = new HashMap<>();
 
-  private boolean hasStops;
+  private final Map<Long, RowOrder.Wanted> ordered = new HashMap<>();
+private boolean hasStops;
 
   /** No arrangement of the order may be {@link #expired}. */
   RowFeed(Works works, int shard, RowOrder order) {
@@ -93,19 +94,30 @@ final class RowFeed {
     amend(order, ProgramSet.NONE);
   }
 
+  /** Gives the arrangements of an amendment all their filters. */
+  RowOrder complete(RowOrder joining) {
+    return new RowOrder(
+        joining.arrangements().stream()
+            .map(one -> ordered.get(one.id()) instanceof RowOrder.Wanted known ? one.differenceFrom(known) : one)
+            .toList(),
+        joining.have());
+  }
+
   /** An arrangement that it has already goes on from the further of its two places. */
   void amend(RowOrder joining, ProgramSet leaving) {
     leaving.forEach(this::remove);
+leaving.forEach(ordered::remove);
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : joining.arrangements()) {
       long first =
           firstFor(
               wanted, joining.have(), log, since -> firstFor.computeIfAbsent(since, log::firstFor));
-      long has = joining.have().of(wanted.id()).position();
+      ordered.put(wanted.id(), wanted);
+long has = joining.have().of(wanted.id()).position();
       if (stranded.getOrDefault(wanted.id(), -1L) < first) {
-        var ordered = new Place(first, 0);
-        Place place = remove(wanted.id()).filter(own -> own.compareTo(ordered) > 0).orElse(ordered);
+        var from = new Place(first, 0);
+Place place = remove(wanted.id()).filter(own -> own.compareTo(from) > 0).orElse(from);
         join(place, List.of(new Cursor(chunks.add(wanted), has > 0)));
       }
     }

@@ -22,6 +22,9 @@ final class Gathering {
   private static final int LONGEST_GAP_FACTOR = 10;
   private static final int MOST_DOUBLINGS = 16;
 
+/** In a larger burst even tables without a past wait, or each would make an arrangement. */
+private static final int CROWD_TABLES = 100;
+
   /** A backfill is taken to be at least this many times quicker than real time. */
   private static final long TIMES_REAL_TIME = 2_000;
 
@@ -44,7 +47,7 @@ final class Gathering {
   /** A new program's table is about to be given an arrangement. */
   void noteTable() {
     long now = clock.steadyMillis();
-    if (tablesInBurst == 0 || now > lastTableAt + LONGEST_GAP_FACTOR * limits.shortestGapMillis()) {
+    if (tablesInBurst == 0 || now > lastTableAt + gapMillis()) {
       burstBeganAt = now;
       tablesInBurst = 0;
       releasesInBurst.clear();
@@ -58,7 +61,10 @@ final class Gathering {
     long pass =
         Math.min(
             historyMillis / TIMES_REAL_TIME, mostFacts * limits.passNanosPerFact() / 1_000_000);
-    return pass < limits.shortestGapMillis() ? 0 : Math.min(pass, limits.longestWaitMillis());
+    if (pass < limits.shortestGapMillis()) {
+      return tablesInBurst > CROWD_TABLES && mostFacts > 0 ? limits.shortestGapMillis() : 0;
+    }
+    return Math.min(pass, limits.longestWaitMillis());
   }
 
   /** The arrangement is new or has gained rows. It has waited for as long as {@code elder} has. */
@@ -99,15 +105,19 @@ final class Gathering {
     return waits.keySet().stream().mapToLong(this::dueAt).filter(at -> at < Long.MAX_VALUE).min();
   }
 
+  /** A burst has ended after so long without a new table. */
+  private long gapMillis() {
+    long shortest = limits.shortestGapMillis();
+    return Math.min(shortest + GAP_MILLIS_A_TABLE * tablesInBurst, LONGEST_GAP_FACTOR * shortest);
+  }
+
   /** One whose readers are all about to leave is never worth ordering. */
   private long dueAt(SharedArrangement one) {
     if (one.supply.isSuperseded) {
       return Long.MAX_VALUE;
     }
     Wait wait = requireNonNull(waits.get(one));
-    long shortest = limits.shortestGapMillis();
-    long gap =
-        Math.min(shortest + GAP_MILLIS_A_TABLE * tablesInBurst, LONGEST_GAP_FACTOR * shortest);
+    long gap = gapMillis();
     long settledAt = wait.widenedAt + gap + Math.max(0, wait.widenedAt - burstBeganAt);
     return Math.min(Math.min(lastTableAt + gap, settledAt), wait.beganAt + wait.longestMillis);
   }

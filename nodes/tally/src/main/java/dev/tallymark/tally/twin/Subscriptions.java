@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import java.util.Map;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.RowOrder.Wanted;
 import java.util.HashMap;
@@ -18,7 +19,10 @@ final class Subscriptions {
 
   private record Comparison(long number, Changes changes) {}
 
-  private final long number;
+  private record Difference(long olderNumber, long arrangement) {}
+
+private final Map<Difference, Wanted> differences = new HashMap<>();
+private final long number;
   private final ProgramSet programs;
   private final List<Wanted> rows;
 
@@ -44,8 +48,16 @@ final class Subscriptions {
     return ProgramSet.of(rows.stream().map(Wanted::id).toList());
   }
 
-  List<Wanted> rows(ProgramSet arrangements) {
-    return rows.stream().filter(wanted -> arrangements.has(wanted.id())).toList();
+  /** Some of its arrangements, as an amendment names them to a flow that has the older ones. */
+  List<Wanted> rowsSince(Subscriptions older, ProgramSet arrangements) {
+    return rows.stream()
+        .filter(wanted -> arrangements.has(wanted.id()))
+        .map(wanted -> differences.computeIfAbsent(new Difference(older.number, wanted.id()), _ -> older.shorten(wanted)))
+        .toList();
+  }
+
+  private Wanted shorten(Wanted newer) {
+    return rows.stream().filter(own -> own.id() == newer.id()).findFirst().map(newer::differenceFrom).orElse(newer);
   }
 
   Changes since(Subscriptions older) {

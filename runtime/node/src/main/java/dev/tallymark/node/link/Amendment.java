@@ -8,7 +8,7 @@ import dev.tallymark.seal.Out;
  * amendments before it, and speaks of what was ordered then (I3).
  *
  * @param joining the programs and arrangements that are new to the flow. Those that it has already
- *     go on from the further of the two places.
+ *     go on from the further of the two places, and list only the filters that come and go.
  */
 public record Amendment(Order joining, ProgramSet leavingPrograms, ProgramSet leavingRows) {
   public Order applyTo(Order order) {

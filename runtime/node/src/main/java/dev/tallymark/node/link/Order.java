@@ -53,7 +53,11 @@ public record Order(
     return new Order(programs, reigns, other, furthest, rows, fingerprint, schemaDigests);
   }
 
-  public Order requiringKey(OptionalLong key) {
+  public Order withRows(RowOrder other) {
+return new Order(programs, reigns, have, furthest, other, fingerprint, schemaDigests);
+}
+
+public Order requiringKey(OptionalLong key) {
     return new Order(programs, reigns, have, furthest, rows, key, schemaDigests);
   }
 

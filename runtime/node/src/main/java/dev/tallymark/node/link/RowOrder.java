@@ -40,6 +40,14 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
       return spec.isAllowedBy(schema) && selection.isAllowedBy(schema, spec);
     }
 
+    /**
+     * An amendment names only the filters that come and go. This turns an arrangement that a flow
+     * has already into that form, and back.
+     */
+    public Wanted differenceFrom(Wanted known) {
+      return new Wanted(id, spec, selection.differenceFrom(known.selection), since, readers);
+    }
+
     /** Whether a flow that has this need not hear of the newer one. */
     public boolean serves(Wanted newer) {
       return since <= newer.since

@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import java.util.LinkedHashSet;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
@@ -47,6 +48,20 @@ public record RowSelection(List<Filter> filters, List<Integer> blanks) {
   /** Every row and value that the spec describes. */
   public static RowSelection of(ArrangementSpec spec) {
     return new RowSelection(List.of(new Filter(Equality.of(spec), Time.NEVER)), List.of());
+  }
+
+  /** It has the filters that exactly one of the two has. Doing that twice gives this one again. */
+  RowSelection differenceFrom(RowSelection other) {
+    if (filters.isEmpty()) {
+return new RowSelection(other.filters, blanks);
+}
+var either = new LinkedHashSet<>(other.filters);
+    for (Filter filter : filters) {
+      if (!either.remove(filter)) {
+        either.add(filter);
+      }
+    }
+    return new RowSelection(List.copyOf(either), blanks);
   }
 
   /** Whether it tests only columns that the rows show in the clear anyway (I1). */
