@@ -1,7 +1,7 @@
 package dev.tallymark.simulator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,7 +100,8 @@ class UnionOfFiltersTest {
     closeAll();
 
     assertThat(fleet.answers("t0", further)).hasSize(EACH + 1);
-    assertThat(sent).filteredOn(message -> message.topic() == Topic.FLOW_REPLY)
+    assertThat(sent)
+        .filteredOn(message -> message.topic() == Topic.FLOW_REPLY)
         .noneMatch(message -> new String(message.body(), UTF_8).contains("an unusual status"));
   }
 

@@ -23,6 +23,10 @@ final class HistoryWorkers {
   private static final int MOST_THREADS = 6;
   private static final long FACTS_A_THREAD = 4_000_000;
 
+  /** Those of the machine. A small depot's JVM is told that it has one. */
+  private static final int CORES =
+      Integer.getInteger("tallymark.cores", Runtime.getRuntime().availableProcessors());
+
   /** For the node's first thread, and the lane's own. */
   private static final int RESERVED_CORES = 2;
 
@@ -91,7 +95,7 @@ final class HistoryWorkers {
 
   private int countAnew() {
     long facts = log.prefix(log.length()).marks().stream().mapToLong(Mark::count).sum();
-    int cores = Runtime.getRuntime().availableProcessors() - RESERVED_CORES;
+    int cores = CORES - RESERVED_CORES;
     return Math.clamp(
         Math.max(FEWEST_THREADS, Math.min(facts / FACTS_A_THREAD, cores)), 1, workers.size());
   }

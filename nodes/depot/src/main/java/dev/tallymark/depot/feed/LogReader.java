@@ -112,10 +112,10 @@ final class LogReader implements Outlink.Cursor {
   }
 
   Order complete(Order joining) {
-return joining.withRows(rows.complete(joining.rows()));
-}
+    return joining.withRows(rows.complete(joining.rows()));
+  }
 
-/** {@code ordered} are all the flow's programs from now on. */
+  /** {@code ordered} are all the flow's programs from now on. */
   void amend(Amendment amendment, ProgramSet ordered, long now) {
     Order joining = amendment.joining();
     if (!joining.programs().stream().allMatch(pack::isOrdered)) {

@@ -84,7 +84,7 @@ final class RowFeed {
   private final Map<Long, Reach> strandedReaches = new HashMap<>();
 
   private final Map<Long, RowOrder.Wanted> ordered = new HashMap<>();
-private boolean hasStops;
+  private boolean hasStops;
 
   /** No arrangement of the order may be {@link #expired}. */
   RowFeed(Works works, int shard, RowOrder order) {
@@ -98,7 +98,11 @@ private boolean hasStops;
   RowOrder complete(RowOrder joining) {
     return new RowOrder(
         joining.arrangements().stream()
-            .map(one -> ordered.get(one.id()) instanceof RowOrder.Wanted known ? one.differenceFrom(known) : one)
+            .map(
+                one ->
+                    ordered.get(one.id()) instanceof RowOrder.Wanted known
+                        ? one.differenceFrom(known)
+                        : one)
             .toList(),
         joining.have());
   }
@@ -106,7 +110,7 @@ private boolean hasStops;
   /** An arrangement that it has already goes on from the further of its two places. */
   void amend(RowOrder joining, ProgramSet leaving) {
     leaving.forEach(this::remove);
-leaving.forEach(ordered::remove);
+    leaving.forEach(ordered::remove);
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : joining.arrangements()) {
@@ -114,10 +118,10 @@ leaving.forEach(ordered::remove);
           firstFor(
               wanted, joining.have(), log, since -> firstFor.computeIfAbsent(since, log::firstFor));
       ordered.put(wanted.id(), wanted);
-long has = joining.have().of(wanted.id()).position();
+      long has = joining.have().of(wanted.id()).position();
       if (stranded.getOrDefault(wanted.id(), -1L) < first) {
         var from = new Place(first, 0);
-Place place = remove(wanted.id()).filter(own -> own.compareTo(from) > 0).orElse(from);
+        Place place = remove(wanted.id()).filter(own -> own.compareTo(from) > 0).orElse(from);
         join(place, List.of(new Cursor(chunks.add(wanted), has > 0)));
       }
     }

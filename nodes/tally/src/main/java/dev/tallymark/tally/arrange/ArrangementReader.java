@@ -28,6 +28,7 @@ final class ArrangementReader {
   final ArrangedInput input;
   final InputOwner owner;
   final List<RowSelection.Equality> equalities;
+  final long windowMillis;
   final int windowClass;
   SharedArrangement current;
 
@@ -51,14 +52,15 @@ final class ArrangementReader {
     this.owner = owner;
     this.current = current;
     equalities = RowSelection.Equality.of(input.read().spec());
-    windowClass = WindowClass.of(input.read().windowMillis());
+    windowMillis = input.read().windowMillis();
+    windowClass = WindowClass.of(windowMillis);
     bytesBefore = -current.bytesReceived;
     current.readers.add(this);
   }
 
   /** A reader whose floor never rises can never move to one that begins later. */
   boolean mayReach(SharedArrangement other) {
-    return input.read().windowMillis() != RetentionLag.UNBOUNDED
+    return windowMillis != RetentionLag.UNBOUNDED
         || other.equals(current)
         || (beginsInTime(other) && !current.mayHaveLostRowsFrom(input.floor()));
   }

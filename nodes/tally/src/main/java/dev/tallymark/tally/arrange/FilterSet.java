@@ -61,7 +61,9 @@ final class FilterSet {
 
   /** How few of these equalities some filter tests that tests no others. Empty if none does. */
   OptionalInt fewestTests(List<Equality> equalities) {
-    return including(equalities).stream().mapToInt(filter -> filter.equalities().size()).min();
+    return isWhole()
+        ? OptionalInt.of(0)
+        : including(equalities).stream().mapToInt(filter -> filter.equalities().size()).min();
   }
 
   /** Whether it passes every fact from some time on. */

@@ -22,8 +22,8 @@ final class Gathering {
   private static final int LONGEST_GAP_FACTOR = 10;
   private static final int MOST_DOUBLINGS = 16;
 
-/** In a larger burst even tables without a past wait, or each would make an arrangement. */
-private static final int CROWD_TABLES = 100;
+  /** In a larger burst even tables without a past wait, or each would make an arrangement. */
+  private static final int CROWD_TABLES = 100;
 
   /** A backfill is taken to be at least this many times quicker than real time. */
   private static final long TIMES_REAL_TIME = 2_000;
@@ -58,13 +58,10 @@ private static final int CROWD_TABLES = 100;
 
   /** How long it may pay to wait, for so much history of logs with at most so many facts. */
   long patienceMillis(long historyMillis, long mostFacts) {
-    long pass =
-        Math.min(
-            historyMillis / TIMES_REAL_TIME, mostFacts * limits.passNanosPerFact() / 1_000_000);
-    if (pass < limits.shortestGapMillis()) {
-      return tablesInBurst > CROWD_TABLES && mostFacts > 0 ? limits.shortestGapMillis() : 0;
-    }
-    return Math.min(pass, limits.longestWaitMillis());
+    long wholePass = mostFacts * limits.passNanosPerFact() / 1_000_000;
+    long least = tablesInBurst > CROWD_TABLES ? limits.shortestGapMillis() : 0;
+    long pass = Math.min(Math.max(historyMillis / TIMES_REAL_TIME, least), wholePass);
+    return pass < limits.shortestGapMillis() ? 0 : Math.min(pass, limits.longestWaitMillis());
   }
 
   /** The arrangement is new or has gained rows. It has waited for as long as {@code elder} has. */

@@ -38,9 +38,10 @@ final class Succession {
       kin.forEach(one -> one.windowMillis = 0);
       for (ArrangementReader reader : readers) {
         for (SharedArrangement one : kin) {
-          if (one.equals(reader.current)
-              || one.equals(reader.successor)
-              || mayLengthen(reader, one)) {
+          if (reader.windowMillis > one.windowMillis
+              && (one.equals(reader.current)
+                  || one.equals(reader.successor)
+                  || mayLengthen(reader, one))) {
             one.widenFor(reader.input.read(), reader.equalities);
           }
         }

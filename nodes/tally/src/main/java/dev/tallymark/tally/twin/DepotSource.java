@@ -327,7 +327,9 @@ final class DepotSource implements Inlink.Receiver {
     ProgramSet rows = ProgramSet.of(changes.rows().stream().map(RowOrder.Wanted::id).toList());
     ProgramSet named =
         order.owesHandOver() ? rows.union(context.rows.aheadOfLiveFlow(depot)) : rows;
-    var rowOrder = new RowOrder(wanted.rowsSince(order.confirmed(), named), context.rows.coverage(depot).retain(named));
+    var rowOrder =
+        new RowOrder(
+            wanted.rowsSince(order.confirmed(), named), context.rows.coverage(depot).retain(named));
     return new Amendment(orderOf(joining, rowOrder), changes.removed(), changes.removedRows());
   }
 

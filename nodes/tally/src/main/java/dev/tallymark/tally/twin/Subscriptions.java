@@ -1,10 +1,10 @@
 package dev.tallymark.tally.twin;
 
-import java.util.Map;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.RowOrder.Wanted;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The programs and arrangements that a twin wants every depot to feed, at one moment. */
@@ -21,8 +21,8 @@ final class Subscriptions {
 
   private record Difference(long olderNumber, long arrangement) {}
 
-private final Map<Difference, Wanted> differences = new HashMap<>();
-private final long number;
+  private final Map<Difference, Wanted> differences = new HashMap<>();
+  private final long number;
   private final ProgramSet programs;
   private final List<Wanted> rows;
 
@@ -52,12 +52,19 @@ private final long number;
   List<Wanted> rowsSince(Subscriptions older, ProgramSet arrangements) {
     return rows.stream()
         .filter(wanted -> arrangements.has(wanted.id()))
-        .map(wanted -> differences.computeIfAbsent(new Difference(older.number, wanted.id()), _ -> older.shorten(wanted)))
+        .map(
+            wanted ->
+                differences.computeIfAbsent(
+                    new Difference(older.number, wanted.id()), _ -> older.shorten(wanted)))
         .toList();
   }
 
   private Wanted shorten(Wanted newer) {
-    return rows.stream().filter(own -> own.id() == newer.id()).findFirst().map(newer::differenceFrom).orElse(newer);
+    return rows.stream()
+        .filter(own -> own.id() == newer.id())
+        .findFirst()
+        .map(newer::differenceFrom)
+        .orElse(newer);
   }
 
   Changes since(Subscriptions older) {

@@ -98,6 +98,19 @@ class SupplyTest {
   }
 
   @Test
+  void butInACrowdEvenSuchProgramsShareAnArrangement() throws IOException {
+    for (int n = 0; n < 150; n++) {
+      add(", x: " + n, 24, 0);
+    }
+    for (int n = 150; n < 160; n++) {
+      add(", x: " + n, 24, PRESENT);
+      pass(100);
+    }
+
+    assertThat(arrangements.census().arrangements()).isOne();
+  }
+
+  @Test
   void aSealSaysNothingOfAnArrangementThatIsStillGathering() throws IOException {
     add("", 24, 0);
     add("", 24, PRESENT);

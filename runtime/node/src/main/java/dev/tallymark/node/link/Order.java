@@ -54,10 +54,10 @@ public record Order(
   }
 
   public Order withRows(RowOrder other) {
-return new Order(programs, reigns, have, furthest, other, fingerprint, schemaDigests);
-}
+    return new Order(programs, reigns, have, furthest, other, fingerprint, schemaDigests);
+  }
 
-public Order requiringKey(OptionalLong key) {
+  public Order requiringKey(OptionalLong key) {
     return new Order(programs, reigns, have, furthest, rows, key, schemaDigests);
   }
 

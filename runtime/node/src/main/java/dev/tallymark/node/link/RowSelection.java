@@ -1,12 +1,12 @@
 package dev.tallymark.node.link;
 
-import java.util.LinkedHashSet;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -53,9 +53,9 @@ public record RowSelection(List<Filter> filters, List<Integer> blanks) {
   /** It has the filters that exactly one of the two has. Doing that twice gives this one again. */
   RowSelection differenceFrom(RowSelection other) {
     if (filters.isEmpty()) {
-return new RowSelection(other.filters, blanks);
-}
-var either = new LinkedHashSet<>(other.filters);
+      return new RowSelection(other.filters, blanks);
+    }
+    var either = new LinkedHashSet<>(other.filters);
     for (Filter filter : filters) {
       if (!either.remove(filter)) {
         either.add(filter);

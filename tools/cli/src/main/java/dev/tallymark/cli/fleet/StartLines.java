@@ -63,6 +63,8 @@ record StartLines(FleetDir dir, Share share) {
 
   private void write(String role, List<String> options, Image image) throws IOException {
     var all = new ArrayList<>(options);
+    // A depot reads a large log on several cores, though its JVM sizes itself for one.
+    all.add("-Dtallymark.cores=" + Runtime.getRuntime().availableProcessors());
     all.add("-XX:ErrorFile=" + dir.log("crash-%p"));
     all.addAll(image.options(role.equals("tally")));
     String text =
