@@ -32,11 +32,11 @@ final class ClaimTotals {
         continue;
       }
       String name = lane.word() + " " + claim.arrangement().get();
-      double known = shared.get(name) instanceof Claim other ? other.dayLater().memoryBytes() : 0;
-      if (claim.dayLater().memoryBytes() > known) {
+      double known = shared.get(name) instanceof Claim other ? other.dayLater().bytes() : 0;
+      if (claim.dayLater().bytes() > known) {
         shared.put(name, claim);
       }
-      if (claim.dayLater().memoryBytes() > known * SAME_RATIO) {
+      if (claim.dayLater().bytes() > known * SAME_RATIO) {
         added.add(claim);
       }
     }

@@ -4,8 +4,8 @@ package dev.tallymark.node.estimate;
  * All that an estimate assumes, beside the plan and the fleet's traffic.
  *
  * @param engineRowBytes for a row that a program keeps by itself, with its indexes
- * @param arrangedRowBytes for a row of a stream in an arrangement, which all programs share
- * @param storedRowBytes for the same row in the store, compressed
+ * @param arrangedRowBytes for a row of a stream in the files of an arrangement, which all programs
+ *     share
  * @param depotFactsPerSecond how fast a depot reads its log for a backfill
  * @param shardRowsPerSecond how fast a shard takes in the rows of a backfill
  * @param unknownSelectivity the share of rows that passes a test of which nothing is known
@@ -16,7 +16,6 @@ package dev.tallymark.node.estimate;
 public record CostConstants(
     double engineRowBytes,
     double arrangedRowBytes,
-    double storedRowBytes,
     double depotFactsPerSecond,
     double shardRowsPerSecond,
     double unknownSelectivity,
@@ -24,5 +23,5 @@ public record CostConstants(
     double mostFactsPerIdentity,
     double refusalMargin) {
   public static final CostConstants DEFAULT =
-      new CostConstants(65, 24, 15, 500_000, 360_000, 1.0 / 3, 0.1, 20, 1.5);
+      new CostConstants(65, 24, 500_000, 360_000, 1.0 / 3, 0.1, 20, 1.5);
 }

@@ -283,9 +283,10 @@ public final class Estimator {
   /** A window may be longer than the days of traffic that it has had. */
   private Footprint.Size sureSize(Kept one, double days) {
     double rows = one.rate.least();
-    double memory = Math.min(bytes(one, rows, days), rows * days * rowBytes(one));
-    double stored = memory / rowBytes(one) * costs.storedRowBytes();
-    return new Footprint.Size(memory, one.place == Place.ARRANGEMENT ? stored : 0);
+    double bytes = Math.min(bytes(one, rows, days), rows * days * rowBytes(one));
+    return one.place == Place.ARRANGEMENT
+        ? new Footprint.Size(0, bytes)
+        : new Footprint.Size(bytes, 0);
   }
 
   private double backfillSeconds() {

@@ -22,10 +22,14 @@ public record Footprint(List<Claim> claims) {
 
   /**
    * @param memoryBytes on the heap, or spilled to the disk
-   * @param storedBytes in the store, beside any that are spilled
+   * @param storedBytes in the files of arrangements
    */
   record Size(double memoryBytes, double storedBytes) {
     static final Size ZERO = new Size(0, 0);
+
+    double bytes() {
+      return memoryBytes + storedBytes;
+    }
 
     Size plus(Size other, double share) {
       return new Size(

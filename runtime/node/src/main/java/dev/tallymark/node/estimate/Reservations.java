@@ -160,7 +160,7 @@ public final class Reservations {
               + Math.min(capacity.spillBytes() + with.storedBytes(), capacity.diskBytes());
       boolean diskOverflows = with.storedBytes() > capacity.diskBytes() * margin;
       if ((diskOverflows || all > available * margin)
-          && ClaimTotals.sumAt(node, shards, added, size).memoryBytes() > 0) {
+          && ClaimTotals.sumAt(node, shards, added, size).bytes() > 0) {
         return Optional.of(
             "This program would not fit beside those that are deployed: %s they would keep at least %s at tally node %s, which has room for %s. Remove other programs, or add tally nodes. "
                 .formatted(
