@@ -169,15 +169,17 @@ final class Workload {
         schema(), new Layout.Fleet(shape.shards(), localWork), source, startPoint);
   }
 
-  /** One that the depots could run alone, but which leaves its joins or counts to the shards. */
+  /** One that leaves its joins, counts or selections to the shards. */
   Change.AddProgram offloaded(String name, Dice own) {
-    List<String> shapes = own.percent(50) ? Variants.LOCAL_JOINS : Variants.LOCAL_COUNTS;
+    List<String> shapes =
+        own.among(List.of(Variants.LOCAL_JOINS, Variants.LOCAL_COUNTS, Variants.BY_KEYS));
+    LocalWork where = own.percent(30) ? LocalWork.ALL_ON_SHARDS : LocalWork.ON_SHARDS;
     var source = new Source(name, Variants.member(own.among(shapes), 6, own.random()));
     StartPoint startPoint =
         own.percent(30) ? StartPoint.at(eventTime(own.between(0, 15))) : StartPoint.BEGINNING;
     return new Change.AddProgram(name, source.text(), 0, true)
-        .with(ProgramOptions.DEFAULT.withLocalWork(LocalWork.ON_SHARDS))
-        .with(compile(source, startPoint, LocalWork.ON_SHARDS).orElseThrow());
+        .with(ProgramOptions.DEFAULT.withLocalWork(where))
+        .with(compile(source, startPoint, where).orElseThrow());
   }
 
   /** One with a {@code start}, and mostly with windows that let it leave early facts unread. */

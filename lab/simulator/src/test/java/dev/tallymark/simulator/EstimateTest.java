@@ -40,7 +40,7 @@ class EstimateTest {
   @Test
   void missingNeedsOneDayOfScansInAnArrangementAndDoesNotGrow() {
     Estimate missing = estimate(example("missing"), NOW, profile());
-    assertThat(missing.sharedBytes()).isCloseTo(SCANS_PER_DAY * 24, withinPercentage(10));
+    assertThat(missing.sharedBytes()).isCloseTo(SCANS_PER_DAY * 27, withinPercentage(10));
     assertThat(missing.backfillFacts()).isCloseTo(SCANS_PER_DAY, withinPercentage(10));
     assertThat(missing.memoryBytes()).isLessThan(missing.sharedBytes() / 10);
     assertThat(missing.growthBytesPerDay()).isZero();
@@ -57,7 +57,7 @@ class EstimateTest {
   void aJoinWithNoWindowGrowsWithItsOwnDepotsTraffic() {
     Estimate all = estimate(EVER_TWICE, NOW, profile());
     assertThat(all.backfillFacts()).isEqualTo(2 * SCANS_PER_DAY);
-    assertThat(all.growthBytesPerDay()).isBetween(SCANS_PER_DAY * 24, SCANS_PER_DAY * 4 * 65);
+    assertThat(all.growthBytesPerDay()).isBetween(SCANS_PER_DAY * 27, SCANS_PER_DAY * 4 * 65);
     Estimate one =
         estimate(
             EVER_TWICE

@@ -50,6 +50,7 @@ public record ArrangedRead(
   public record Trigger(
       Atom atom,
       List<Comparison> filters,
+      List<ListedSymbols> listed,
       List<Lookup> lookups,
       Optional<KeySource> keySource,
       long leastClock) {}
@@ -64,7 +65,11 @@ public record ArrangedRead(
    * @param outer the variables that a negation takes from the row
    */
   public record Lookup(
-      boolean negated, Atom atom, List<Comparison> conditions, Set<Variable> outer) {}
+      boolean negated,
+      Atom atom,
+      List<Comparison> conditions,
+      List<ListedSymbols> listed,
+      Set<Variable> outer) {}
 
   /**
    * No candidate can be decided before the owners have closed the stream this far past its clock.

@@ -136,13 +136,20 @@ public final class ArrangedReads {
             .map(
                 one ->
                     new Trigger(
-                        everyRow, List.of(), List.of(), Optional.of(one.pending), Time.NEVER));
+                        everyRow,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        Optional.of(one.pending),
+                        Time.NEVER));
     return new ArrangedRead(
         name,
         table.arranged().orElseThrow(),
         retention(table),
         uses.size() > MAX_TRIGGERS
-            ? List.of(new Trigger(everyRow, List.of(), List.of(), Optional.empty(), Time.NEVER))
+            ? List.of(
+                new Trigger(
+                    everyRow, List.of(), List.of(), List.of(), Optional.empty(), Time.NEVER))
             : Stream.concat(
                     uses.stream().map(use -> trigger(use.join, use.atom)), cancelling.stream())
                 .toList(),
@@ -213,16 +220,18 @@ public final class ArrangedReads {
   private Trigger trigger(Step.Join join, Atom atom) {
     List<Comparison> comparisons = comparisonsOf(join.body());
     Set<Variable> own = Variables.bound(comparisons, Variables.of(atom));
+    List<ListedSymbols> listed = listedIn(join.body(), Set.of());
     var lookups = new ArrayList<Lookup>();
     for (Atom other : atomsOf(join.body())) {
       if (lookups.size() < MAX_LOOKUPS && !other.equals(atom) && sharesKey(other, atom)) {
-        lookups.add(new Lookup(false, other, comparisons, Set.of()));
+        lookups.add(new Lookup(false, other, comparisons, listed, Set.of()));
       }
     }
     addRefutations(join.head(), atom, lookups);
     return new Trigger(
         atom,
         comparisons.stream().filter(one -> own.containsAll(Variables.of(one))).toList(),
+        listed,
         lookups,
         keySource(new Use(join, atom)),
         leastClock(new Use(join, atom)));
@@ -243,17 +252,30 @@ public final class ArrangedReads {
           names.body(
               Stream.concat(decide.point().body().stream(), refuting.stream().flatMap(List::stream))
                   .toList());
-      List<Atom> atoms = atomsOf(body);
+      Set<Variable> outer = Variables.of(current);
+      outer.retainAll(Variables.of(body));
+      List<Atom> atoms = atomsOf(body).stream().filter(this::isArranged).toList();
+      List<ListedSymbols> listed =
+          listedIn(body, outer).stream().filter(ListedSymbols::isWhole).toList();
       if (refuting.isPresent()
           && atoms.size() == 1
-          && comparisonsOf(body).size() == body.size() - 1
+          && comparisonsOf(body).size() + listed.size() == body.size() - 1
           && sharesKey(atoms.getFirst(), trigger)) {
-        Set<Variable> outer = Variables.of(current);
-        outer.retainAll(Variables.of(body));
-        lookups.add(new Lookup(true, atoms.getFirst(), comparisonsOf(body), outer));
+        lookups.add(new Lookup(true, atoms.getFirst(), comparisonsOf(body), listed, outer));
       }
       current = names.apply(decide.head());
     }
+  }
+
+  private List<ListedSymbols> listedIn(List<Literal> body, Set<Variable> usedOutside) {
+    return ListedSymbols.in(
+        body,
+        usedOutside,
+        schema,
+        name ->
+            isReceived(name)
+                ? List.of()
+                : steps.stream().filter(step -> derives(step, name)).toList());
   }
 
   /** The decision on what a join derives, if one row gives each candidate and nothing else does. */

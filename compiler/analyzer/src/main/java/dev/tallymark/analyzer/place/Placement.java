@@ -62,7 +62,10 @@ public final class Placement {
     return build(List.of(only), division, Map.of(), false);
   }
 
-  /** What is gathered is reduced first, unless some table would then be kept for ever. */
+  /**
+   * What is gathered is reduced first, unless some table would then be kept for ever. That pays on
+   * one shard too, since a recursion is then derived only on demand.
+   */
   private List<Stage> bestInFleet(List<Step> written, int shards) {
     List<Step> steps =
         localWork.offloads()
@@ -70,7 +73,7 @@ public final class Placement {
                 UnfoldUnions.apply(PushSelections.apply(written, outputs, names), names), outputs)
             : written;
     Namespace trial = names.copy();
-    List<Step> reduced = shards == 1 ? steps : ReduceBeforeGathering.apply(steps, localWork, trial);
+    List<Step> reduced = ReduceBeforeGathering.apply(steps, localWork, trial);
     List<Stage> plain = inFleet(steps, shards);
     if (reduced.equals(steps)) {
       return plain;

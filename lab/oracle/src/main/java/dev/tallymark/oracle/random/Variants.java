@@ -89,11 +89,12 @@ public final class Variants {
           "out(p, u) :- scan{parcel: p, depot: d, at: t}, move{parcel: p, depot: e, at: u}, region(d, g), region(e, h), g != h, t < u, u <= t + #.",
           "out(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, \"north\"), !{ move{parcel: p, next: e, at: u}, region(e, \"north\"), t < u, u <= t + # }.",
           "out(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, g), !{ scan{parcel: p, depot: e, at: u}, region(e, g), t < u, u <= t + # }.",
-          "out(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, next: e, at: u}, !region(e, _), t < u, u <= t + # }.",
+          "out(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, next: e, at: u}, !{ region(e, _) }, t < u, u <= t + # }.",
           "out(p, l) :- scan{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 9 + # }, l > t + 2.",
           "out(p, l) :- scan{parcel: p, at: t}, l = min u : { move{parcel: p, at: u}, t < u, u <= t + 9 + # }, 3 <= l - t.",
           "out(p, l) :- scan{parcel: p, at: t}, l = min u : { scan{parcel: p, at: u}, t < u, u <= t + 9 + # }, l < t + 3.",
           "out(p, l) :- move{parcel: p, at: t}, l = max u : { scan{parcel: p, at: u}, t < u, u <= t + 4 + # }, l < t + 5.",
+          "out(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, depot: d, next: e, at: u}, region(d, e), t < u, u <= t + # }.",
           "out(p, t) :- scan{parcel: p, depot: \"d000\", at: t, due: x}, t > x - #.",
           "out(d, w) :- move{depot: d, next: e, at: t}, region(e, \"north\"), w = bucket(t, #).",
           """

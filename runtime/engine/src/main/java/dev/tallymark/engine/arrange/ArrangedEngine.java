@@ -186,6 +186,7 @@ public final class ArrangedEngine implements Engine {
             schema,
             read,
             wiring.tables,
+            wiring.setup.statics(),
             engine,
             isCopy ? Pages.HEAP : wiring.pages,
             batch.limits,

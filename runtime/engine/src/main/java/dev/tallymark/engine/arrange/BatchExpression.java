@@ -119,6 +119,19 @@ sealed interface BatchExpression {
     }
   }
 
+  /** 1 if a symbol is in a set, and else 0. */
+  record IsListed(BatchExpression symbol, SymbolSet set) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] words = symbol.evaluate(batch, selection, depth);
+      batch.work += selection.size;
+      for (int i = 0; i < selection.size; i++) {
+        words[i] = set.has(words[i], symbol, batch, selection.slots[i]) ? 1 : 0;
+      }
+      return words;
+    }
+  }
+
   /** A function of two signed integers. */
   record Arithmetic(Functor functor, BatchExpression left, BatchExpression right)
       implements BatchExpression {

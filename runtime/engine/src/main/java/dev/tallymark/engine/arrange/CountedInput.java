@@ -61,7 +61,7 @@ final class CountedInput extends ArrangedInput {
     count = read.count().orElseThrow();
     stream = read.spec().stream();
     this.shares = shares;
-    totals = WindowCounter.open(setup, table, count, limits, table.since(), false);
+    totals = WindowCounter.open(setup, table, read, limits, table.since(), false);
     counter = totals.counter();
   }
 
@@ -93,7 +93,7 @@ final class CountedInput extends ArrangedInput {
   @Override
   void open() {
     close();
-    totals = WindowCounter.open(setup, table(), count, limits, floor(), shares);
+    totals = WindowCounter.open(setup, table(), read(), limits, floor(), shares);
     counter = totals.counter();
     queueNewRows();
   }

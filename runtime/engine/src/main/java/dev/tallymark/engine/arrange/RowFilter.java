@@ -5,8 +5,8 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import java.util.function.LongPredicate;
 
 /**
  * Tests the rows of an arranged table exactly, by any conditions, and keeps one bit for each. A
@@ -36,11 +36,13 @@ final class RowFilter {
     engine = Engines.create(setup, (_, tuple) -> pass(tuple.stamp()));
   }
 
-  /** Works a little on the wanted rows between two positions, and says whether all are tested. */
-  boolean test(long from, long end, LongPredicate wanted, RowBatch batch) {
-    for (given = Math.max(given, from); given < end; given++) {
-      if (wanted.test(given)) {
-        engine.receive(source, new Tuple(table.row(given), given, Need.NOTHING));
+  /** Works a little on the rows at some ascending positions, and says whether all are tested. */
+  boolean test(LongArrayList positions, RowBatch batch) {
+    for (int i = 0; i < positions.size(); i++) {
+      long position = positions.getLong(i);
+      if (position >= given) {
+        engine.receive(source, new Tuple(table.row(position), position, Need.NOTHING));
+        given = position + 1;
       }
     }
     long before = engine.work();

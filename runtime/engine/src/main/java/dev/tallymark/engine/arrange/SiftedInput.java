@@ -43,6 +43,7 @@ final class SiftedInput extends ArrangedInput {
   private final Schema schema;
   private final ArrangedRead read;
   private final Map<String, ArrangedTable> tables;
+  private final Map<String, List<byte[]>> statics;
   private final ArrangedTable table;
   private final Engine engine;
   private final Pages pages;
@@ -65,6 +66,7 @@ final class SiftedInput extends ArrangedInput {
       Schema schema,
       ArrangedRead read,
       Map<String, ArrangedTable> tables,
+      Map<String, List<byte[]>> statics,
       Engine engine,
       Pages pages,
       ArrangementLimits limits,
@@ -78,6 +80,7 @@ final class SiftedInput extends ArrangedInput {
     this.schema = schema;
     this.read = read;
     this.tables = tables;
+    this.statics = statics;
     this.wallMillis = wallMillis;
     table = table();
     delay = read.delay().orElse(null);
@@ -319,7 +322,7 @@ final class SiftedInput extends ArrangedInput {
   }
 
   private TriggerFilter newFilter(List<Trigger> triggers) {
-    return new TriggerFilter(read, triggers, tables);
+    return new TriggerFilter(read, triggers, tables, statics);
   }
 
   private long lookaheadMillis() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
+import dev.tallymark.analyzer.arrange.ListedSymbols;
 import dev.tallymark.analyzer.arrange.VariableWait;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
@@ -15,6 +16,7 @@ import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
 import dev.tallymark.engine.arrange.BatchOperator.KeyTest;
 import dev.tallymark.engine.arrange.BatchOperator.Membership;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
@@ -58,6 +60,7 @@ final class TriggerFilter {
   private static final int SPARSEST_SHARED = 32;
 
   private final Map<String, ArrangedTable> tables;
+  private final Map<String, List<byte[]>> statics;
   private final ArrangedTable own;
 
   /** The table may have moved to another arrangement by the time that this is closed. */
@@ -78,8 +81,13 @@ final class TriggerFilter {
   private final List<StaticValues> unreadStatics = new ArrayList<>();
   private List<BatchExpression> deadlines = List.of();
 
-  TriggerFilter(ArrangedRead read, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
+  TriggerFilter(
+      ArrangedRead read,
+      List<Trigger> triggers,
+      Map<String, ArrangedTable> tables,
+      Map<String, List<byte[]>> statics) {
     this.tables = tables;
+    this.statics = statics;
     own = requireNonNull(tables.get(read.relation()));
     sifted = own.arrangement();
     variableWait = read.variableWait();
@@ -210,6 +218,7 @@ final class TriggerFilter {
     var scope = new Scope(Map.of());
     scope.bind(trigger.atom(), own, column -> new OwnColumn(sifted, column));
     variableWait.ifPresentOrElse(wait -> compile(wait, scope), () -> scope.test(trigger.filters()));
+    trigger.listed().forEach(scope::test);
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
     var tested = new HashSet<>(trigger.filters());
     for (Lookup lookup : cheapestFirst(trigger.lookups())) {
@@ -221,6 +230,9 @@ final class TriggerFilter {
           lookup.conditions().stream()
               .filter(one -> lookup.negated() || !tested.contains(one))
               .toList());
+      lookup.listed().stream()
+          .filter(one -> lookup.negated() || !scope.known.containsKey(one.value()))
+          .forEach(inner::test);
       var partnerClock = new PartnerColumn(searched, searched.clockColumn());
       if (table.since() > own.since() || !isNoEarlier(partnerClock, inner.filters)) {
         inner.filters.add(
@@ -335,6 +347,17 @@ final class TriggerFilter {
       }
     }
 
+    void test(ListedSymbols listed) {
+      add(
+          listed.negated() ? Operator.EQUAL : Operator.NOT_EQUAL,
+          expression(listed.value())
+              .flatMap(
+                  symbol ->
+                      SymbolSet.of(listed, statics)
+                          .map(set -> new BatchExpression.IsListed(symbol, set))),
+          Optional.of(new Constant(0)));
+    }
+
     private boolean define(Comparison test) {
       return test.operator() == Operator.EQUAL
           && (define(test.left(), test.right()) || define(test.right(), test.left()));
@@ -378,6 +401,9 @@ final class TriggerFilter {
               .flatMap(a -> right.map(b -> Arithmetic.of(functor, a, b)))
               .filter(whole -> nodesOf(whole) <= MOST_NODES);
         }
+        case Term.Call(var functor, List<Term> arguments, _)
+            when functor == Functor.WAIT_TIME && arguments.getFirst() instanceof Variable time ->
+            expression(time);
         case Term.Call _ -> Optional.empty();
       };
     }

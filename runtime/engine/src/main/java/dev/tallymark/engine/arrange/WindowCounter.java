@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.WindowedCount.Members;
 import dev.tallymark.analyzer.arrange.WindowedCount.Test;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,9 @@ final class WindowCounter {
   private final int clockColumn;
   private final @Nullable RowFilter filter;
 
+  /** Spares the exact tests most of the rows that would fail them. */
+  private final TriggerFilter sieve;
+
   /** By their starts. */
   private final TreeMap<Long, CountedWindow> windows = new TreeMap<>();
 
@@ -96,9 +101,12 @@ final class WindowCounter {
   private WindowCounter(
       Engine.Setup setup,
       ArrangedTable table,
-      WindowedCount count,
+      ArrangedRead read,
       ArrangementLimits limits,
       long from) {
+    WindowedCount count = read.count().orElseThrow();
+    sieve =
+        new TriggerFilter(read, read.triggers(), Map.of(read.relation(), table), setup.statics());
     this.from = from;
     wholeFrom = from;
     question = Question.of(table, count);
@@ -138,10 +146,11 @@ final class WindowCounter {
   static WindowTotals open(
       Engine.Setup setup,
       ArrangedTable table,
-      WindowedCount count,
+      ArrangedRead read,
       ArrangementLimits limits,
       long from,
       boolean shares) {
+    WindowedCount count = read.count().orElseThrow();
     boolean shared = shares && count.filter().isEmpty();
     List<WindowCounter> offered = shared ? table.arrangement().counters() : new ArrayList<>();
     var question = Question.of(table, count);
@@ -153,7 +162,7 @@ final class WindowCounter {
           }
         }
       }
-      offered.add(new WindowCounter(setup, table, count, limits, from));
+      offered.add(new WindowCounter(setup, table, read, limits, from));
       return offered.getLast().addReader(from);
     }
   }
@@ -195,27 +204,35 @@ final class WindowCounter {
       return 0;
     }
     Segment segment = rows.segmentAt(position);
-    int first = rows.rowOf(position);
-    int last = (int) Math.min(segment.size(), end - position + first);
-    boolean skips = segment.latest() < from;
-    last = skips ? last : Math.min(last, first + batch.limits.batchRows());
-    if (filter != null
-        && !skips
-        && !filter.test(
-            position, position + last - first, at -> passesTests(segment, rows.rowOf(at)), batch)) {
-      return 0;
-    }
-    for (int row = first; row < last && !skips; row++) {
-      long at = position + row - first;
-      if (passesTests(segment, row) && (filter == null || filter.hasPassed(at))) {
-        CountedWindow window = windowOf(segment.get(row, clockColumn), at);
-        batch.work += 1 + fold(at, window);
-        windowBytes += window.reweigh();
+    long first = position;
+    long stop = Math.min(end, segment.start() + segment.size());
+    boolean skips = segment.latest() < from || first >= stop;
+    if (!skips) {
+      stop = sieve.select(batch, first, stop);
+      sieve.sift(batch);
+      var tested = new LongArrayList(batch.rows.size);
+      for (int i = 0; i < batch.rows.size; i++) {
+        long at = batch.positions[batch.rows.slots[i]];
+        if (passesTests(segment, rows.rowOf(at))) {
+          tested.add(at);
+        }
+      }
+      if (filter != null && !filter.test(tested, batch)) {
+        return 0;
+      }
+      for (int i = 0; i < tested.size(); i++) {
+        long at = tested.getLong(i);
+        if (filter == null || filter.hasPassed(at)) {
+          CountedWindow window = windowOf(segment.get(rows.rowOf(at), clockColumn), at);
+          batch.work += 1 + fold(at, window);
+          windowBytes += window.reweigh();
+        }
       }
     }
-    boolean ended = last == segment.size() && rows.segmentEnd(position) <= rows.head();
-    position = ended ? rows.segmentEnd(position) : position + last - first;
-    return skips ? 0 : last - first;
+    boolean ended =
+        stop == segment.start() + segment.size() && rows.segmentEnd(first) <= rows.head();
+    position = ended ? rows.segmentEnd(first) : stop;
+    return skips ? 0 : (int) (stop - first);
   }
 
   Collection<CountedWindow> windowsEndingFrom(long time) {

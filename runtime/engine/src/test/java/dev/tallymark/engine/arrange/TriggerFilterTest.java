@@ -17,6 +17,7 @@ import dev.tallymark.storage.MemoryFiles;
 import dev.tallymark.storage.row.Symbols;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,6 @@ class TriggerFilterTest {
         read -> tables.put(read.relation(), new ArrangedTable(SCHEMA, read.spec(), since, rows)));
     ArrangedRead sifted =
         reads.stream().filter(read -> !read.triggers().isEmpty()).findFirst().orElseThrow();
-    return new TriggerFilter(sifted, sifted.triggers(), tables);
+    return new TriggerFilter(sifted, sifted.triggers(), tables, Map.of());
   }
 }

@@ -23,5 +23,5 @@ public record CostConstants(
     double mostFactsPerIdentity,
     double refusalMargin) {
   public static final CostConstants DEFAULT =
-      new CostConstants(65, 24, 500_000, 360_000, 1.0 / 3, 0.1, 20, 1.5);
+      new CostConstants(65, 27, 500_000, 360_000, 1.0 / 3, 0.1, 20, 1.5);
 }

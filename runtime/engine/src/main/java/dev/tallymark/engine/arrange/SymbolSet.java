@@ -1,0 +1,57 @@
+package dev.tallymark.engine.arrange;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.analyzer.arrange.ListedSymbols;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.storage.row.Symbols;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The symbols of a {@link ListedSymbols}, and their words. Equal sets let programs share a sift.
+ */
+record SymbolSet(Set<String> symbols, LongSet words) {
+  /** Each program reads the table whenever it opens, so a larger one is left to the engine. */
+  private static final int MAX_ROWS = 1 << 13;
+
+  static Optional<SymbolSet> of(ListedSymbols listed, Map<String, List<byte[]>> tables) {
+    var symbols = new HashSet<>(listed.written());
+    for (ListedSymbols.TableColumn source : listed.columns()) {
+      List<Term> pattern = source.rows().arguments();
+      if (!(tables.get(source.rows().relation()) instanceof List<byte[]> rows)
+          || rows.size() > MAX_ROWS) {
+        return Optional.empty();
+      }
+      for (byte[] encoded : rows) {
+        List<Object> row = Values.decode(encoded);
+        // The engine fills in the columns that a table has gained since.
+        if (row.size() < pattern.size()) {
+          return Optional.empty();
+        }
+        if (IntStream.range(0, pattern.size())
+            .allMatch(
+                i ->
+                    !(pattern.get(i) instanceof Term.Symbol(String wanted))
+                        || wanted.equals(row.get(i)))) {
+          symbols.add((String) row.get(source.column()));
+        }
+      }
+    }
+    var words = new LongOpenHashSet();
+    symbols.forEach(symbol -> words.add(Symbols.wordOf(symbol)));
+    return Optional.of(new SymbolSet(symbols, words));
+  }
+
+  boolean has(long word, BatchExpression symbol, RowBatch batch, int slot) {
+    return words.contains(word)
+        && (!Symbols.isHash(word) || symbols.contains(new String(symbol.text(batch, slot), UTF_8)));
+  }
+}
