@@ -15,6 +15,7 @@ import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -153,6 +154,44 @@ class UnionOfFiltersTest {
 
     assertThat(fleet.answers("t0", before)).hasSize(EACH);
     assertThat(fleet.answers("t0", program("c"))).hasSize(EACH);
+  }
+
+  @Test
+  void unionsAreMergedWholeAfterTheirFactsHaveExpired() {
+    Deployment old = ofStatus("a");
+    fleet.catalog.apply(
+        new Change.Retain(OptionalLong.of(10 * HOUR), OptionalLong.of(1_000 * HOUR)));
+    assertThat(fleet.world.runUntil(() -> fleet.member("d000-a").node().log().start() > 0, 120_000))
+        .isTrue();
+
+    Deployment young = add("young", "status: \"b\"", 75 * HOUR);
+    sent.clear();
+    STATUSES.forEach(status -> fleet.scan("new " + status, "d000", 90 * HOUR, status));
+    closeAll();
+
+    assertThat(rowsSent().map(Item.Rows::arrangement).distinct()).hasSize(1);
+    assertThat(fleet.answers("t0", old)).hasSize(EACH + 1);
+    assertThat(fleet.answers("t0", young))
+        .containsExactlyInAnyOrder(List.of("p77"), List.of("new b"));
+  }
+
+  @Test
+  void noMergeGivesALaterProgramTheRowsOfASiteThatIsWrittenOff() {
+    fleet.scan("burnt", "d001", 90 * HOUR, "a");
+    Deployment before = ofStatus("a");
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.world.run(20_000);
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(20_000);
+
+    add("other", "status: \"b\"", 85 * HOUR);
+    Deployment later = add("later", "status: \"a\"", 85 * HOUR);
+    fleet.scan("new", "d000", 90 * HOUR, "a");
+    fleet.close(300 * HOUR, "d000");
+    fleet.world.run(15_000);
+
+    assertThat(fleet.answers("t0", before)).contains(List.of("burnt"));
+    assertThat(fleet.answers("t0", later)).containsExactly(List.of("new"));
   }
 
   @Test

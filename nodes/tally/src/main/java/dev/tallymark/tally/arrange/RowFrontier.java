@@ -125,6 +125,7 @@ final class RowFrontier {
 
   /** One that no flow has been ordered with has as much of each log as the hindmost of others. */
   void inherit(long arrangement, List<Long> others) {
+    backfilling = null;
     for (Source source : sources.values()) {
       Reach least =
           others.stream()
@@ -132,6 +133,9 @@ final class RowFrontier {
               .min(Comparator.comparingLong(Reach::position))
               .orElseThrow();
       source.place(arrangement, least);
+      if (Collections.disjoint(source.backfilling, others)) {
+        source.backfilling.remove(arrangement);
+      }
     }
   }
 

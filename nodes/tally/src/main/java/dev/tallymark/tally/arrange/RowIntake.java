@@ -113,9 +113,10 @@ public final class RowIntake {
     return history;
   }
 
-  /** Whether the depot has yet to send some arrangement its past, or to be asked for it. */
+  /** Whether the depot has yet to send some reader its past, or to be asked for it. */
   public boolean isBehind(String depot) {
-    return !frontier.backfillingAt(depot).isEmpty();
+    return frontier.backfillingAt(depot).stream()
+        .anyMatch(id -> store.get(id) instanceof SharedArrangement one && !one.readers.isEmpty());
   }
 
   public boolean isShortOfRoom() {

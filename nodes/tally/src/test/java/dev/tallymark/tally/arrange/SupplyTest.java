@@ -142,9 +142,11 @@ class SupplyTest {
     frontier.backfilled(
         DEPOT, ProgramSet.of(List.of(1L)), new Reach(5, 0, List.of(), 0, List.of()));
 
+    frontier.add(2);
     frontier.inherit(2, List.of(0L, 1L));
 
     assertThat(frontier.coverage(DEPOT).of(2).position()).isEqualTo(5);
+    assertThat(frontier.backfilling()).as("it awaits no word of a silent depot").isEmpty();
   }
 
   @Test
