@@ -265,10 +265,7 @@ public final class Arrangement {
 
   /** The UTF-8 of a symbol outside the key. It must not be changed. */
   byte[] text(long position, int column) {
-    long word = get(position, column);
-    return Symbols.isHash(word)
-        ? segmentAt(position).text(rowOf(position), column)
-        : Symbols.textOf(word);
+    return segmentAt(position).textOf(get(position, column), rowOf(position), column);
   }
 
   /** The previous row of the same key. It has been dropped if it is below the tail. */
@@ -333,6 +330,17 @@ public final class Arrangement {
     }
   }
 
+  /** A probe that can write the text of each of these keys. */
+  KeyProbe findTexts(long... keys) {
+    var probe = new KeyProbe(keys.length);
+    probe.findTexts(table.keys(), keys);
+    return probe;
+  }
+
+  ArrangementContext context() {
+    return context;
+  }
+
   ClockIndex hotRows() {
     return table.hotRows();
   }
@@ -346,7 +354,7 @@ public final class Arrangement {
 
   void write(long position, int column, Out out) {
     if (column == keyColumn()) {
-      new KeyProbe(1).writeText(table.keys(), get(position, column), out);
+      findTexts(get(position, column)).writeText(0, out);
     } else if (hasSymbols(column)) {
       Values.writeSymbol(out, text(position, column));
     } else {

@@ -1,29 +1,72 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Out;
-import java.util.stream.IntStream;
+import dev.tallymark.storage.key.KeyProbe;
+import dev.tallymark.storage.row.Segment;
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** Reads all the rows of an arrangement in order of arrival, those that come meanwhile included. */
+/**
+ * Reads all the rows of an arrangement in order of arrival, those that come meanwhile included. It
+ * uses the arrangement's workers, so only the owner's thread may call it.
+ */
 public final class RowScan {
+  /** Consecutive rows of one segment. */
+  private record Batch(long start, int count) {}
+
   private final Arrangement rows;
-  private final int[] columns;
+  private final int batchRows;
   private long position;
 
   public RowScan(Arrangement rows) {
     this.rows = rows;
-    columns = IntStream.range(0, rows.spec().width()).toArray();
+    batchRows = rows.context().limits.batchRows();
   }
 
   /** At most so many rows, as {@link Arrangement#append} takes them. Empty if it has had all. */
   public byte[] next(int count) {
-    var out = new Out();
+    var batches = new ArrayList<Batch>();
     position = Math.max(position, rows.tail());
     for (int left = count; left > 0 && position < rows.head(); ) {
-      if (rows.rowOf(position) < rows.segmentAt(position).size()) {
-        rows.write(position++, columns, out);
-        left--;
+      int rest = rows.segmentAt(position).size() - rows.rowOf(position);
+      int taken = Math.min(rest, Math.min(left, batchRows));
+      if (taken > 0) {
+        batches.add(new Batch(position, taken));
+        position += taken;
+        left -= taken;
       } else {
         position = rows.segmentEnd(position);
+      }
+    }
+    byte[][] encoded = new byte[batches.size()][];
+    rows.context().workers.run(encoded.length, (i, _) -> encoded[i] = encode(batches.get(i)));
+    var out = new Out(Stream.of(encoded).mapToInt(some -> some.length).sum());
+    Stream.of(encoded).forEach(out::raw);
+    return out.toBytes();
+  }
+
+  private byte[] encode(Batch batch) {
+    Segment segment = rows.segmentAt(batch.start);
+    int first = rows.rowOf(batch.start);
+    long[][] words = new long[rows.spec().width()][];
+    for (int column = 0; column < words.length; column++) {
+      words[column] = LongStream.range(first, first + (long) batch.count).toArray();
+      segment.gather(column, words[column], batch.count);
+    }
+    KeyProbe keys = rows.findTexts(words[rows.keyColumn()]);
+    var out = new Out(batch.count * words.length * Long.BYTES);
+    for (int row = 0; row < batch.count; row++) {
+      for (int column = 0; column < words.length; column++) {
+        long word = words[column][row];
+        if (column == rows.keyColumn()) {
+          keys.writeText(row, out);
+        } else if (rows.hasSymbols(column)) {
+          Values.writeSymbol(out, segment.textOf(word, first + row, column));
+        } else {
+          Values.writeNumber(out, word);
+        }
       }
     }
     return out.toBytes();

@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An arrangement against a plain list of the same rows. */
@@ -105,6 +106,13 @@ class ArrangementTest {
       var workers = new PooledWorkers(pool, 4);
       var rows = new Arrangement(SCHEMA, SCANS, new ArrangementContext(files, workers, 1, SMALL));
       rows.append(pieces);
+
+      var scan = new RowScan(rows);
+      assertThat(
+              Stream.generate(() -> scan.next(100))
+                  .takeWhile(some -> some.length > 0)
+                  .flatMap(some -> Values.decode(some).stream()))
+          .isEqualTo(model.stream().flatMap(List::stream).toList());
 
       workers.run(
           byKey.size(),

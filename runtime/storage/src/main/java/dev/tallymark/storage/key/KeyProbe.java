@@ -77,11 +77,15 @@ public final class KeyProbe {
     return states[0];
   }
 
-  /** The key must have a row. */
-  public void writeText(KeyIndex index, long id, Out out) {
-    var _ = stateOf(index, id);
-    copyTexts(1);
-    out.raw(copiedTexts, 0, Spans.length(spans[0]));
+  /** Finds the texts of keys that have rows, for {@link #writeText}. */
+  public void findTexts(KeyIndex index, long[] keys) {
+    System.arraycopy(keys, 0, ids, 0, keys.length);
+    search(index, keys.length, 0, null);
+    copyTexts(keys.length);
+  }
+
+  public void writeText(int slot, Out out) {
+    out.raw(copiedTexts, Spans.start(spans[slot]), Spans.length(spans[slot]));
   }
 
   /** Replaces the ids that some keys have in one index by their states in another, or the same. */

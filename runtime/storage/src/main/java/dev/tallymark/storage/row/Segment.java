@@ -23,6 +23,11 @@ public sealed interface Segment permits BufferedSegment, PackedSegment {
   /** The text of a symbol whose word is a hash. It must not be changed. */
   byte[] text(int row, int column);
 
+  /** The text of any symbol, whose word the caller has read. */
+  default byte[] textOf(long word, int row, int column) {
+    return Symbols.isHash(word) ? text(row, column) : Symbols.textOf(word);
+  }
+
   /** How many different words a column has, or zero if {@link #findEqual} must look at each row. */
   int distinctWords(int column);
 
