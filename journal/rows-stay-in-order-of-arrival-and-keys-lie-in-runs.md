@@ -31,6 +31,7 @@ so every operator survived, with its tests and mutants. Sorted runs would have r
 - **A checksum in each 64 bytes, checked at every read.** We first meant to check whole files when they are opened. But a mapped file can be damaged later, and a restart would read 15 GiB.
   A checksum for a block would cost a random read thousands of bytes. This costs 6.7% of the disk, and a tenth of the samples of `StoreCosts`.
 - **A checkpoint does not end a segment.** Otherwise every program's cursor would grow by a range every few seconds. The open segment is saved in parts that merge as they double.
+- **Under an `offsite` limit, event time does end one.** We first ended it only after a checkpoint. A model-written check on real processes then found keys 7.75 hours old under a limit of four: a backfill had put four hours into one segment.
 
 ## What each step gained
 

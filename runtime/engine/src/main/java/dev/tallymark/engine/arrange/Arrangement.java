@@ -6,7 +6,6 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.Manifest;
 import dev.tallymark.storage.StoredFile;
@@ -135,16 +134,16 @@ public final class Arrangement {
   /** The same for several pieces, in order. Many rows are appended on all the workers. */
   public long append(List<byte[]> pieces) {
     context.appends++;
-    if (!expiry.mayJoinOpenSegment(() -> latestClockOf(pieces))) {
-      segments.endSegment();
+    if (expiry.stepMillis().isEmpty()) {
+      return table.append(pieces, decoder::decode, this::announce);
     }
-    return table.append(pieces, decoder::decode, this::announce);
-  }
-
-  private long latestClockOf(List<byte[]> pieces) {
-    return pieces.stream()
-        .flatMapToLong(piece -> decoder.decode(piece).words(clockColumn()))
-        .reduce(Time.NEVER, Math::max);
+    long latest = Long.MIN_VALUE;
+    for (ClockSteps.Step step :
+        ClockSteps.of(pieces, spec.width(), clockColumn(), expiry.stepMillis().getAsLong())) {
+      expiry.beforeAppending(step.start());
+      latest = Math.max(latest, table.append(step.pieces(), decoder::decode, this::announce));
+    }
+    return latest;
   }
 
   /** Tells those who listen of the rows from this position on. */

@@ -7,7 +7,6 @@ import dev.tallymark.storage.row.Segments;
 import dev.tallymark.storage.table.RowTable;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
 
 /**
  * Decides when the rows of an arrangement leave. They go oldest first, a segment at a time, once
@@ -34,15 +33,30 @@ final class RowExpiry {
   RowExpiry(RowTable table, OptionalLong offsiteMillis) {
     this.table = table;
     segments = table.segments();
-    stepMillis = offsiteMillis.stream().map(limit -> limit / STEPS_PER_LIMIT).findFirst();
+    stepMillis =
+        offsiteMillis.stream().map(limit -> Math.max(1, limit / STEPS_PER_LIMIT)).findFirst();
     earliestDropped = segments.tail() == 0 ? Time.FOR_EVER : Time.NEVER;
   }
 
-  /** Whether rows up to this clock may join the open segment without keeping its saved ones. */
-  boolean mayJoinOpenSegment(LongSupplier latestClock) {
-    return stepMillis.isEmpty()
-        || !segments.isOpenSegmentSaved()
-        || !isStepApart(segments.at(segments.head() - 1).earliest(), latestClock.getAsLong());
+  /** Empty if the stream has no {@code offsite} limit. */
+  OptionalLong stepMillis() {
+    return stepMillis;
+  }
+
+  /**
+   * Ends the open segment if the rows of this step would keep its own for too long. Stragglers in
+   * it count only once for each checkpoint, or depots that are out of step would end one with each
+   * row.
+   */
+  void beforeAppending(long stepStart) {
+    if (segments.rowOf(segments.head()) > 0) {
+      Segment open = segments.at(segments.head());
+      long oldest =
+          segments.isOpenSegmentSaved() ? open.earliest() : open.get(0, table.clockColumn());
+      if (oldest < stepStart) {
+        segments.endSegment();
+      }
+    }
   }
 
   void keepOnlyThrough(long segmentStart, long clock) {

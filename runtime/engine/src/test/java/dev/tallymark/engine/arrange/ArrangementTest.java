@@ -233,16 +233,36 @@ class ArrangementTest {
     for (long at = 0; at < 100_000; at += 500) {
       append(rows, "<guest " + at + ">", "d0", at, 1L);
       append(rows, "another length", "d0", at, 1L);
-      while (rows.dropOldestBelow(at - 48_000) || rows.compactSome()) {}
-      String stored =
-          rows.flush().files().stream()
-              .map(file -> new String(files.map(file).toArray(ValueLayout.JAVA_BYTE), ISO_8859_1))
-              .map(lines -> lines.replaceAll("(?s)(.{60}).{4}", "$1")) // without their checksums
-              .collect(Collectors.joining());
-
-      assertThat(stored.contains("<guest " + Math.max(0, at - 48_000) + ">")).isTrue();
-      assertThat(stored.contains("<guest " + (at - 49_500) + ">")).isFalse();
+      checkGuestsAt(at, rows);
     }
+  }
+
+  @Test
+  void underAnOffsiteLimitAHistoryThatCameAtOnceLeavesStepByStep() {
+    var rows = new Arrangement(SCHEMA, VISITS, usual);
+    var first = new Out();
+    var second = new Out();
+    for (long at = 0; at < 48_000; at += 500) {
+      first.raw(Values.encode(List.of("another length", "d0", at, 1L)));
+      second.raw(Values.encode(List.of("<guest " + at + ">", "d1", at, 1L)));
+    }
+    rows.append(List.of(first.toBytes(), second.toBytes()));
+
+    for (long now = 48_000; now < 96_000; now += 500) {
+      checkGuestsAt(now, rows);
+    }
+  }
+
+  private void checkGuestsAt(long now, Arrangement rows) {
+    while (rows.dropOldestBelow(now - 48_000) || rows.compactSome()) {}
+    String stored =
+        rows.flush().files().stream()
+            .map(file -> new String(files.map(file).toArray(ValueLayout.JAVA_BYTE), ISO_8859_1))
+            .map(lines -> lines.replaceAll("(?s)(.{60}).{4}", "$1")) // without their checksums
+            .collect(Collectors.joining());
+
+    assertThat(stored.contains("<guest " + Math.max(0, now - 48_000) + ">")).isTrue();
+    assertThat(stored.contains("<guest " + (now - 49_500) + ">")).isFalse();
   }
 
   /** Maps copies of the files, which the test can change. */
