@@ -32,6 +32,18 @@ class MovedWindowTest {
   }
 
   @Test
+  void rowsThatComeAfterAMoveAreCounted() {
+    var rig = new ArrangedRig(PARCELS_BY_DEPOT, LocalWork.ON_SHARDS, ArrangementLimits.DEFAULT);
+    rig.append("scan", "early", "d0", 100L);
+    rig.rowsOf("scan").dropOldestBelow(Long.MAX_VALUE);
+    rig.append("scan", "early", "d0", 100L);
+    rig.append("scan", "later", "d0", 101L);
+    rig.advance(closedThrough(109));
+
+    assertThat(rig.answers).containsExactly(List.of("d0", 100L, 2L));
+  }
+
+  @Test
   void theDepotThatClosesFirstIsCountedThoughAnotherBeganTheWindow() {
     var rig = new ArrangedRig(PARCELS_BY_DEPOT, LocalWork.ON_SHARDS, ArrangementLimits.DEFAULT);
     rig.append("scan", "early", "d0", 100L);
