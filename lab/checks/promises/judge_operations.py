@@ -5,6 +5,7 @@ from math import inf
 import model
 from history import UNKNOWN, History, time_or
 from judge import Judge, Verdict, need_of
+from judge_files_and_stops import FileAndStopJudge
 from judge_manifests import ManifestJudge
 from judge_races import RaceJudge
 from judge_replies import ReplyJudge
@@ -27,9 +28,10 @@ MISTAKES = {
     "a schema that loses a stream": (422, None, "G1"),
 }
 # What each fault must not hold up.
-ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5", "change of spares": "G4", "refilled member": "H1", "wrong key": "S2"}
+ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5", "change of spares": "G4", "refilled member": "H1", "wrong key": "S2",
+               "planned stop": "F9 H8"}
 PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5", "heavy programs": "B9 P10",
-                   "new tally node": "G4", "depot that left": "G3"}
+                   "new tally node": "G4", "depot that left": "G3", "damaged files": "H4 H5", "planned stop": "H4 H8"}
 # For each call that repeats another or follows a removal: its status, and the promises.
 REPEATED = {"the same program": (200, "P4"), "another program": (409, "P4"), "a removed program's seal": (410, "A8 P4"),
             "a removed program's rows": (404, "P2 P4"), "another program's cursor": (410, "P3")}
@@ -47,6 +49,7 @@ def judge(entries):
         (WriteOffJudge if history.of["write-off"] else WholeJudge)(history, verdict).run()
         if not history.of["write-off"]:
             ReplyJudge(history, verdict).run()
+        FileAndStopJudge(history, verdict).run()
         if history.of["race"]:
             RaceJudge(history, verdict).run()
         if history.of["manifests"]:
