@@ -8,7 +8,8 @@ from fleet import until
 WAIT_MS = 3000
 KINDS = ("fragile", "sent", "sent", "idle")
 MARKED = ("tag", "label", "remark", "extra")
-MARK = re.compile(rb"MF(?:tag|label|remark|extra)\d{6}")
+# The index of answers cuts a symbol after ten bytes and appends a hash, which could spell the rest of a longer tag.
+MARK = re.compile(rb"MF(?:tag|label|remark|extra)\d{5}")
 # The first tests `remark` and the third counts it, which a depot can do alone. Only `passing` reads `extra`.
 PROGRAMS = {
     "listed": """.decl out(tag: symbol)
@@ -60,7 +61,7 @@ class Manifests:
 
     def fact(self, rng, depot, kind):
         serial = next(self.serials)
-        fact = {"depot": depot, "at": self.run.clock() + 1, "kind": kind, **{column: f"MF{column}{serial:06}" for column in MARKED}}
+        fact = {"depot": depot, "at": self.run.clock() + 1, "kind": kind, **{column: f"MF{column}{serial:05}" for column in MARKED}}
         if kind == "taken":
             fact["label"] = rng.choice(self.labels[-40:])
         elif kind == "sent":
