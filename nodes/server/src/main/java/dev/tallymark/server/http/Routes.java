@@ -82,6 +82,11 @@ public final class Routes {
         .listen(address.port(), address.listenHost());
   }
 
+  /** Closes every connection, and takes no more. Only once it listens. */
+  public Future<?> close() {
+    return requireNonNull(server).close();
+  }
+
   /** Later connections are shown this certificate. Only once it listens. */
   public Future<?> renew(Tls tls) {
     var options = new HttpServerOptions();
