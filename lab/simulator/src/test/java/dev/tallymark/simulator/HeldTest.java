@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import java.util.stream.IntStream;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,27 @@ class HeldTest {
     fleet.settle();
 
     assertThat(replies.getFirst().orElseThrow().complete()).isFalse();
+  }
+
+  @Test
+  void aPreviewThatTakesSeveralTurnsIsStillComplete() {
+    var fleet = new ScriptedFleet(3, 2, 1);
+    Deployment pairs = fleet.deploy("pairs", """
+            .decl gone(parcel: symbol, at: time)
+            gone(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+            .decl step(n: number)
+            step(0).
+            step(n + 1) :- step(n), n < 999.
+            .decl found(parcel: symbol, at: time)
+            .output found
+            found(p, t) :- gone(p, t), step(a), step(b), a * b + strlen(p) = 998004.
+            """);
+    List<String> parcels = IntStream.range(10, 40).mapToObj(i -> "p" + i).toList();
+    fleet.scans(parcels, "d000", HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(held(fleet, pairs)).hasSameSizeAs(parcels);
   }
 
   @Test

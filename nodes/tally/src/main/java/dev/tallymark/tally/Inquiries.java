@@ -184,7 +184,7 @@ final class Inquiries {
       long program = in.natural();
       twins.ask(
           place,
-          twin -> answer(twin, kind, program, in),
+          twin -> answer(twin, name, kind, program, in),
           reply ->
               host.network()
                   .send(
@@ -200,9 +200,9 @@ final class Inquiries {
     }
   }
 
-  private static Optional<byte[]> answer(Twin twin, Kind kind, long program, In details) {
+  private static Optional<byte[]> answer(Twin twin, long name, Kind kind, long program, In details) {
     return switch (kind) {
-      case PREVIEW -> twin.preview(program, Preview.Question.read(details)).map(Preview::encode);
+      case PREVIEW -> twin.preview(name, program, Preview.Question.read(details)).map(Preview::encode);
       case WAITING -> twin.waiting(program).map(Inquiries::encode);
       case METERS ->
           twin.readings().isBehind(program, details.signed())

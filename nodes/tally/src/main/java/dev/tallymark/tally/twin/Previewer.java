@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import org.jspecify.annotations.Nullable;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Engine;
@@ -28,28 +30,38 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a {@link Preview} by running a copy of a stage's engine under a cut that no depot has made.
  * The copy is thrown away, so the twin's own state and answers are never touched. It runs on the
- * twin's thread, so its size, its time and its share of that thread are all bounded.
+ * twin's thread, between the twin's turns, so its size, its time and its share of that thread are all bounded.
  */
 final class Previewer {
   private static final Logger LOG = LoggerFactory.getLogger(Previewer.class);
   private static final long MAX_STATE_BYTES = 32 << 20;
-  private static final long MAX_SENT_BYTES = 1 << 20;
+  private static final long MAX_SENT_BYTES = 4 << 20;
   private static final long BYTES_A_TUPLE = 48;
   private static final long SLICE_FUEL = 20_000;
-  private static final long MAX_SLICES = 500;
-  private static final long MAX_MILLIS = 200;
+  private static final int SLICES_PER_STEP = 500;
+  private static final long STEP_MILLIS = 20;
+  private static final long MAX_SLICES = 6_000;
 
-  /** It rests this many times as long as the last preview took. */
-  private static final int REST = 4;
+  /** Its inquiry is given up after three seconds. */
+  private static final long MAX_MILLIS = 2_400;
 
-  /** A preview that took longer than this allows for was held up by a pause. */
-  private static final long LONGEST_REST_MILLIS = 10_000;
+  /** An inquiry that has not been repeated for this long has had the other twin's reply. */
+  private static final long ABANDONED_MILLIS = 1_000;
+
+  // Previews get one part in five of the time, and may save it up for so long.
+  private static final int SHARE_OF_TIME = 5;
+  private static final long SAVING_MILLIS = 15_000;
+
+  /** A step that took longer was held up by a pause. */
+  private static final long LONGEST_STEP_MILLIS = 2_000;
 
   private final Clock clock;
   private final Frontier frontier;
   private final Evaluations evaluations;
   private final BooleanSupplier closesByClock;
-  private long restUntil = Long.MIN_VALUE;
+  private final Alarm nextStep;
+private long restUntil = Long.MIN_VALUE;
+private @Nullable Job job;
 
   Previewer(
       Clock clock, Frontier frontier, Evaluations evaluations, BooleanSupplier closesByClock) {
@@ -57,25 +69,58 @@ final class Previewer {
     this.clock = clock;
     this.frontier = frontier;
     this.evaluations = evaluations;
+nextStep = new Alarm(clock, this::step);
   }
 
-  /** Empty if it cannot say just now. No program may be on its way into a checkpoint. */
-  Optional<Preview> preview(long program, Preview.Question question) {
+  /**
+   * Empty if it cannot say just now. It goes on working, and a repeat of the inquiry gets the result.
+   * No program may be on its way into a checkpoint.
+   */
+  Optional<Preview> preview(long inquiry, long program, Preview.Question question) {
     long start = clock.steadyMillis();
-    if (start < restUntil || program > evaluations.version()) {
-      return Optional.empty();
+    if (job == null || job.inquiry != inquiry) {
+      if (start < restUntil || program > evaluations.version() || (job != null && job.isWanted())) {
+        return Optional.empty();
+      }
+      if (evaluations.get(program).isEmpty()) {
+        return Optional.of(new Preview(List.of(), List.of(), false));
+      }
+      dropJob();
+      job = evaluations.atRest(program).map(it -> begin(inquiry, it, question)).orElse(null);
+      charge(start);
+      step();
     }
-    if (evaluations.get(program).isEmpty()) {
-      return Optional.of(new Preview(List.of(), List.of(), false));
-    }
-    Optional<Preview> preview =
-        evaluations.atRest(program).map(evaluation -> run(evaluation, question, start));
-    restUntil =
-        clock.steadyMillis() + Math.min(REST * (clock.steadyMillis() - start), LONGEST_REST_MILLIS);
-    return preview;
+    Optional<Preview> result = job == null ? Optional.empty() : job.askForResult();
+    result.ifPresent(_ -> dropJob());
+    return result;
   }
 
-  private Preview run(Evaluation evaluation, Preview.Question question, long start) {
+  void stop() {
+    nextStep.stop();
+    dropJob();
+  }
+
+  private void dropJob() {
+    if (job != null) {
+      job.end();
+      job = null;
+    }
+  }
+
+  private void step() {
+    long start = clock.steadyMillis();
+    if (job != null && job.step()) {
+      nextStep.within(0);
+    }
+    charge(start);
+  }
+
+  private void charge(long start) {
+    long took = Math.min(clock.steadyMillis() - start, LONGEST_STEP_MILLIS);
+    restUntil = Math.max(restUntil, start - SAVING_MILLIS) + SHARE_OF_TIME * took;
+  }
+
+  private Job begin(long inquiry, Evaluation evaluation, Preview.Question question) {
     Planned planned = evaluation.planned();
     Cut real = frontier.cuts().of(planned.id());
     List<Long> closes = question.closes().isEmpty() ? leading(real) : question.closes();
@@ -93,36 +138,12 @@ final class Previewer {
                     stream < closes.size() ? closes.get(stream) : Time.NEVER,
                     real.through(stream, real.roster().names().get(depot))));
     Engine engine = evaluation.engine(question.stage());
-    if (wished.equals(real) || engine.stateBytes() > MAX_STATE_BYTES) {
-      return new Preview(closes, List.of(), wished.equals(real));
+    var begun = new Job(inquiry, evaluation, engine, closes, wished, new Collector(planned, question.stage(), real));
+    begun.complete = wished.equals(real);
+    if (!begun.complete && engine.stateBytes() <= MAX_STATE_BYTES) {
+      begun.attempt(() -> begun.makeCopy(question));
     }
-    var sent = new Collector(planned, question.stage(), real);
-    boolean complete = false;
-    try {
-      Engine copy =
-          engine instanceof ArrangedEngine arranged
-              ? arranged.copy(sent)
-              : Engines.copy(engine, planned.setup(question.stage()), sent);
-      try {
-        question
-            .inputs()
-            .forEach(
-                item ->
-                    copy.receive(planned.send(item.stage(), item.send()).relation(), item.tuple()));
-        copy.advance(evaluation.limitTicks(question.stage(), wished));
-        complete = finish(copy, sent, start);
-      } finally {
-        if (copy instanceof ArrangedEngine arranged) {
-          arranged.close();
-        }
-      }
-    } catch (Disk.Failure failure) {
-      throw failure;
-    } catch (IOException | RuntimeException | StackOverflowError e) {
-      // Only the copy has failed, and an analyst's question must not end the node.
-      LOG.warn("a preview of {} failed: {}", planned.program().name(), e);
-    }
-    return new Preview(closes, sent.tuples, complete && !lacksADepotsShare(planned, real, wished));
+    return begun;
   }
 
   /** What a depot decides or counts by itself stays there until that depot has closed. */
@@ -138,18 +159,103 @@ final class Previewer {
                             depot -> real.through(stream, depot) < wished.through(stream, depot)));
   }
 
-  private boolean finish(Engine copy, Collector sent, long start) {
-    for (int slice = 0; slice < MAX_SLICES; slice++) {
-      if (copy.run(SLICE_FUEL)) {
-        return sent.bytes <= MAX_SENT_BYTES;
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  /** One preview. It has ended once it has no copy. */
+  private final class Job {
+    final long inquiry;
+    boolean complete;
+    private final Evaluation evaluation;
+    private final Engine original;
+    private final List<Long> holdOnRows;
+    private final List<Long> closes;
+    private final Cut wished;
+    private final Collector sent;
+    private final long began = clock.steadyMillis();
+    private long askedAt = began;
+    private long slices;
+    private @Nullable Engine copy;
+
+    Job(long inquiry, Evaluation evaluation, Engine original, List<Long> closes, Cut wished, Collector sent) {
+      this.inquiry = inquiry;
+      this.evaluation = evaluation;
+      this.original = original;
+      this.closes = closes;
+      this.wished = wished;
+      this.sent = sent;
+      holdOnRows = holdOf(original);
+    }
+
+    boolean isWanted() {
+      return clock.steadyMillis() - askedAt < ABANDONED_MILLIS;
+    }
+
+    Optional<Preview> askForResult() {
+      askedAt = clock.steadyMillis();
+      return copy == null ? Optional.of(new Preview(closes, sent.tuples, complete)) : Optional.empty();
+    }
+
+    void makeCopy(Preview.Question question) throws IOException {
+      Planned planned = sent.planned;
+      Engine made = original instanceof ArrangedEngine arranged ? arranged.copy(sent) : Engines.copy(original, planned.setup(question.stage()), sent);
+      copy = made;
+      for (Item.Derived item : question.inputs()) {
+        made.receive(planned.send(item.stage(), item.send()).relation(), item.tuple());
       }
-      if (sent.bytes > MAX_SENT_BYTES
-          || copy.stateBytes() > 2 * MAX_STATE_BYTES
-          || clock.steadyMillis() - start > MAX_MILLIS) {
-        break;
+      made.advance(evaluation.limitTicks(question.stage(), wished));
+    }
+
+    /** Says whether there is more to do. */
+    boolean step() {
+      if (copy instanceof Engine running && isWanted() && hasItsRows()) {
+        attempt(() -> run(running));
+      } else {
+        end();
+      }
+      return copy != null;
+    }
+
+    /** Only the program itself keeps the rows that the copy reads, and it may have gone on. */
+    private boolean hasItsRows() {
+      return evaluations.get(sent.planned.id()).equals(Optional.of(evaluation)) && holdOf(original).equals(holdOnRows);
+    }
+
+    private static List<Long> holdOf(Engine engine) {
+      return engine instanceof ArrangedEngine arranged ? arranged.holdOnRows() : List.of();
+    }
+
+    private void run(Engine running) {
+      long until = clock.steadyMillis() + STEP_MILLIS;
+      do {
+        boolean done = running.run(SLICE_FUEL);
+        boolean fits = sent.bytes <= MAX_SENT_BYTES;
+        complete = done && fits && !lacksADepotsShare(sent.planned, sent.real, wished);
+        if (done || !fits || ++slices == MAX_SLICES || running.stateBytes() > 2 * MAX_STATE_BYTES || clock.steadyMillis() - began > MAX_MILLIS) {
+          end();
+        }
+      } while (copy != null && slices % SLICES_PER_STEP != 0 && clock.steadyMillis() < until);
+    }
+
+    void attempt(Work work) {
+      try {
+        work.run();
+      } catch (Disk.Failure failure) {
+        throw failure;
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        // Only the copy has failed, and an analyst's question must not end the node.
+        LOG.warn("a preview of {} failed: {}", sent.planned.program().name(), e);
+        end();
       }
     }
-    return false;
+
+    void end() {
+      if (copy instanceof ArrangedEngine arranged) {
+        arranged.close();
+      }
+      copy = null;
+    }
   }
 
   /**

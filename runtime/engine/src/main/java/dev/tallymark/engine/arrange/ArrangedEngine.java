@@ -206,6 +206,11 @@ public final class ArrangedEngine implements Engine {
     batch = own;
   }
 
+  /** While this stays equal, every row that a copy may read stays where it is. */
+  public List<Long> holdOnRows() {
+    return Stream.concat(Stream.of(moves), inputs.stream().map(ArrangedInput::floor)).toList();
+  }
+
   public List<ArrangedInput> inputs() {
     return inputs;
   }
