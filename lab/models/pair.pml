@@ -4,7 +4,8 @@
  * Each step is one node's, and changes only that node. What a driver (an owner, or a survivor
  * that recruits) has sent stays deliverable after it has crashed, until it opens its next session;
  * a message that is lost is a step that is not taken. Nothing here knows of time, so a member may
- * give its partner up at any moment.
+ * give its partner up at any moment. That covers a wrong suspicion, and a hand-over, in which the
+ * owner goes on leading while its replica recruits the spare.
  *
  * Writes are numbered, and a log is the set of its writes. Left out: creating the log, warming
  * the spare, and copying in chunks (a copy has two steps: drop what differs, then take the rest).
