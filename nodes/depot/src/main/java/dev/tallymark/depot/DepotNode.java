@@ -364,6 +364,7 @@ public final class DepotNode implements Depot {
           new LaneFeeds(
               host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
       feeds.overhear(member::heardFromTwin);
+feeds.standByWhile(member::mayTakeOver);
       feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
     }
 
@@ -438,6 +439,11 @@ public final class DepotNode implements Depot {
     }
 
     @Override
+public void secondPassed() {
+feeds.tick();
+}
+
+@Override
     public boolean lacksLedger() {
       return cipher.isPresent() && !disclosure.hasLedger();
     }

@@ -44,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that leaves a depot in one lane. It lives while this member leads, runs the depot's part of
+ * All that leaves a depot in one lane. It lives while this member leads or may take over, runs the depot's part of
  * each plan over the committed log, and serves a flow to each twin of each shard.
  */
 final class Feed {
@@ -109,7 +109,10 @@ final class Feed {
   /** The last inquiry about what may expire. */
   private @Nullable Tenants tenants;
 
-  private int nextLink = -1;
+  /** While it stands by, it keeps the programs' state current, and has no flow to any twin. */
+private boolean standsBy;
+
+private int nextLink = -1;
   private LogPoint logEnd = LogPoint.START;
 
   /** Whether a flow has run out of time, with more to send, since the last turn began. */
@@ -146,6 +149,17 @@ final class Feed {
   void follow(Fleet newer) {
     catalog = newer;
     turn.within(0);
+  }
+
+  void standBy(boolean next) {
+    if (next != standsBy) {
+      standsBy = next;
+      tenants = null;
+      backfills.restartAll();
+      if (following.isPresent()) {
+        followTwins(followed);
+      }
+    }
   }
 
   /** Asks the twins what they have saved. The listener is told now, and as they answer. */
@@ -348,7 +362,7 @@ final class Feed {
   private void followTwins(Fleet fleet) {
     var twins = new ArrayList<TwinName>();
 
-    for (int shard = 0; shard < fleet.shards().size(); shard++) {
+    for (int shard = 0; !standsBy && shard < fleet.shards().size(); shard++) {
       for (String node : fleet.shards().get(shard)) {
         twins.add(new TwinName(shard, node));
       }

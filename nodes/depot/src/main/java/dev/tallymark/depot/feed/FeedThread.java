@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * thread. The two hand each other only what is immutable.
  */
 final class FeedThread implements Readers {
-  /** What the feed goes by. {@code term} changes whenever the member takes or loses the lead. */
-  private record News(long term, Optional<LogFollower.Head> head, Fleet fleet) {}
+  /** What the feed goes by. {@code term} changes whenever its state must be made anew. */
+private record News(long term, boolean leads, Optional<LogFollower.Head> head, Fleet fleet) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedThread.class);
 
@@ -45,6 +45,7 @@ final class FeedThread implements Readers {
 
   // Touched on the first thread only.
   private boolean running;
+private boolean leading;
   private long inquiries;
   private Tenants.Report report = Tenants.Report.NOTHING;
   private List<List<String>> shards = List.of();
@@ -62,16 +63,17 @@ final class FeedThread implements Readers {
     this.contradicted = point -> node.after(0, () -> contradicted.accept(point));
   }
 
-  /** The head is empty unless this member leads, and the lane has something to do. */
-  void follow(long newTerm, Optional<LogFollower.Head> head, Fleet fleet) {
-    if (newTerm != term || !fleet.shards().equals(shards)) {
+  /** The head is empty unless this member leads or stands by, and the lane has something to do. */
+  void follow(long newTerm, boolean leads, Optional<LogFollower.Head> head, Fleet fleet) {
+    if (newTerm != term || leads != leading || !fleet.shards().equals(shards)) {
       // What the twins said is about another term, or leaves a twin out.
       inquiries++;
       report = Tenants.Report.NOTHING;
     }
     term = newTerm;
+leading = leads;
     shards = fleet.shards();
-    if ((running || head.isPresent()) && unread.getAndSet(new News(term, head, fleet)) == null) {
+    if ((running || head.isPresent()) && unread.getAndSet(new News(term, leads, head, fleet)) == null) {
       host.clock().after(0, () -> take(requireNonNull(unread.getAndSet(null))));
     }
     running = head.isPresent();
@@ -126,8 +128,7 @@ final class FeedThread implements Readers {
   }
 
   private void hand(Consumer<Feed> task) {
-    if (running) {
-      host.clock()
+    if (running && leading) { host.clock()
           .after(
               0,
               () -> Optional.ofNullable(run).ifPresent(it -> it.enter(() -> task.accept(it.feed))));
@@ -150,6 +151,7 @@ final class FeedThread implements Readers {
           () -> {
             current.feed.follow(news.fleet);
             current.followed.follow(head);
+current.feed.standBy(!news.leads);
           });
     }
   }

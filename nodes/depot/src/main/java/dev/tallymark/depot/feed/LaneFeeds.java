@@ -47,6 +47,9 @@ public final class LaneFeeds {
   private static final int DEPOTS_PER_MILLI = 10;
   private static final long MAX_HEAD_START_MILLIS = 60;
 
+/** A member that stands by reads its log this seldom, since it is waking up that costs. */
+private static final long STANDBY_MILLIS = 3000;
+
   private final Clock clock;
   private final Catalog catalog;
   private final Log log;
@@ -64,12 +67,15 @@ public final class LaneFeeds {
   private final Predicate<Fleet> hasKey;
   private ReplyListener overhearing = (_, _, _) -> {};
   private BooleanSupplier held = () -> false;
-  private Fleet fleet;
+  private BooleanSupplier mayTakeOver = () -> false;
+private Fleet fleet;
 
   private long version = -1;
   private long closeEnd;
   private long term;
   private boolean leading;
+private boolean standingBy;
+private long toldThrough;
 
   /** {@code committed} says when the log has grown, and whether this member leads. */
   public LaneFeeds(
@@ -119,6 +125,22 @@ public final class LaneFeeds {
     held = condition;
   }
 
+  /**
+   * A member that does not lead keeps the programs' state current meanwhile, and sends nothing. So it
+   * need not read its whole log when it takes over.
+   */
+  public void standByWhile(BooleanSupplier condition) {
+    mayTakeOver = condition;
+  }
+
+  /** To be called about once a second. */
+  public void tick() {
+    if (!leading && (standingBy != mayTakeOver.getAsBoolean() || toldThrough != log.committed())) {
+      toldThrough = log.committed();
+      changed();
+    }
+  }
+
   /** Those who read the log in one lane, for expiry. */
   public Readers readers(Lane lane) {
     followCatalog();
@@ -139,12 +161,15 @@ public final class LaneFeeds {
       fleet = catalog.current();
     }
     boolean leads = committed.leads();
-    if (!leads && !leading) {
+    boolean standsBy = !leads && mayTakeOver.getAsBoolean();
+    boolean wasOn = leading || standingBy;
+    if (!leads && !standsBy && !wasOn) {
       return;
     }
-    boolean onlyGrown = leads == leading && fleet.version() == version;
-    term += leads == leading ? 0 : 1;
+    boolean onlyGrown = leads == leading && standsBy == standingBy && fleet.version() == version;
+    term += wasOn == (leads || standsBy) ? 0 : 1;
     leading = leads;
+    standingBy = standsBy;
     if (fleet.version() != version) {
       version = fleet.version();
       busy.clear();
@@ -156,6 +181,8 @@ public final class LaneFeeds {
     for (Lane lane : Lane.BY_PRIORITY) {
       if (!onlyGrown) {
         tell(lane);
+      } else if (standingBy) {
+        postpone(lane, STANDBY_MILLIS + clock.millisToMidSecond());
       } else if (!busy.contains(lane)) {
         if (lane.isAlwaysConnected()) {
           postpone(lane, clock.millisToMidSecond());
@@ -186,11 +213,10 @@ public final class LaneFeeds {
     postponed.remove(lane);
     requireNonNull(alarms.get(lane)).cancel();
     boolean runs =
-        leading
-            && (busy.contains(lane) || lane.isAlwaysConnected())
+        (busy.contains(lane) ? leading || standingBy : leading && lane.isAlwaysConnected())
             && hasKey.test(fleet)
             && !held.getAsBoolean();
-    of(lane).follow(term, runs ? Optional.of(log.head()) : Optional.empty(), fleet);
+    of(lane).follow(term, leading, runs ? Optional.of(log.head()) : Optional.empty(), fleet);
   }
 
   private void receive(String from, byte[] body) {

@@ -111,7 +111,11 @@ final class Failover {
     lostChanges.ruleOut();
   }
 
-  void pairChanged(Pair old, Pair next) {
+  boolean isWhole() {
+return whole;
+}
+
+void pairChanged(Pair old, Pair next) {
     whole &= next.epoch() == old.epoch() + 1 && next.has(self.name());
     changesWithoutStep = Math.min(changesWithoutStep + 1, MAX_DOUBLINGS);
     change = null;

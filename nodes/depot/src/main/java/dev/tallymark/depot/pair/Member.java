@@ -29,6 +29,8 @@ public final class Member {
 
     void committed();
 
+void secondPassed();
+
     void called(String from, long id, byte[] request);
 
     void answered(long id, byte[] result);
@@ -73,6 +75,11 @@ public final class Member {
 
   private long sinceBeatMillis = SLOW_TICK_MILLIS;
   private long inStepAt;
+
+/** From then on it knows of every commit that an earlier process on its disk knew of. */
+private boolean hasBeenInStep;
+
+
   private long spareLagWeight;
 
   public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
@@ -150,6 +157,11 @@ public final class Member {
         .forEach(peer -> nodes.add(new SiteHealth.Node(peer.name, peer.build)));
     return new SiteHealth(
         lead().filter(Lead::canCommit).isPresent(), failover.hasWarmSpare(), nodes);
+  }
+
+  /** Whether it could go on with a spare, if its partner were lost. */
+  public boolean mayTakeOver() {
+    return hasBeenInStep && failover.isWhole() && peers.includeSpares() && !isRetired() && self.oldCopies.lacking().isEmpty();
   }
 
   public boolean isSpare() {
@@ -328,6 +340,7 @@ public final class Member {
       session.receive(message);
       if (streaming()) {
         inStepAt = self.host.clock().steadyMillis();
+hasBeenInStep = true;
         outOfStep.broken();
         lostChanges.ruleOut();
         if (!wasInStep) {
@@ -495,6 +508,7 @@ public final class Member {
     }
     if (everyone) {
       self.log.tick();
+listener.secondPassed();
     }
     if (inStep()) {
       peers.forgetCommits();
