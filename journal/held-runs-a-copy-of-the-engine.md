@@ -14,7 +14,10 @@ What it sends is exactly what the real engine would send if those closes came wi
 A plan with several stages is previewed one stage at a time. The node that was asked carries the tuples from shard to shard in its questions, so no guess ever enters a flow or an outbox.
 
 **The price** is a copy of the program's own state for each look, on the twin's thread. So it is bounded in size and time, and says `incomplete` where a bound is reached.
-Running the copy in slices between the twin's other work would lift the bound on time. It was left out because the arrangements drop rows, and readers move between them, while a slice waits.
+
+**It runs between the twin's turns,** 20 ms at a time and for 2.4 s at most. One turn of 200 ms was too short after a long silence. The obstacle was that arrangements drop rows, and readers move, while the copy waits.
+Giving the copy a hold of its own would have touched the code that drops rows. But the program holds those very rows, and cannot go on while a depot is silent.
+So the copy only checks, before each step, that the program's floors and arrangements are unchanged, and ends as `incomplete` if not. The inquiry is repeated each 250 ms anyway, and a repeat collects the result.
 
 **Measured** on one busy machine, with one shard: a million scans lay behind a silent depot, and `held` gave the 500 rows that later became the answers.
 It took 284 ms the first time, and 62 to 74 ms in three further calls. So 200 ms would cover about three million scans a shard.

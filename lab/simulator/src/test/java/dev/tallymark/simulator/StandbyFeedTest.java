@@ -30,6 +30,8 @@ class StandbyFeedTest {
 
     fleet.scan("seen again", "d000", HOUR + 1, "arrive");
     fleet.member("d000-a").crash();
+    fleet.settle();
+    fleet.member("d000-a").start();
     fleet.close(2 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", quiet)).containsExactly(List.of("lost"));

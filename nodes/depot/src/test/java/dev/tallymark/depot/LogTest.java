@@ -73,6 +73,23 @@ class LogTest {
   }
 
   @Test
+  void whatProgramsHaveDerivedGoesWithAHistoryThatIsAbandoned() {
+    Disk disk = new World(1).start("a", Host::disk).node();
+    var log = new Log(disk, Scans.STREAMS);
+    log.rename(1);
+    log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(Scans.scan("P", 1)))));
+    log.commit(1);
+    log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(Scans.scan("P", 2)))));
+    byte[] state = Space.FEED.key().octet(0).toBytes();
+    disk.write(new Batch().put(state, new byte[1]));
+
+    log.truncate(1);
+    assertThat(disk.get(state)).isNotNull();
+    new Log(disk, Scans.STREAMS).truncate(0);
+    assertThat(disk.get(state)).isNull();
+  }
+
+  @Test
   void theFilterOfASegmentGoesWithAnyOfItsEntries() {
     Disk disk = new World(1).start("a", Host::disk).node();
     var log = new Log(disk, Scans.STREAMS);

@@ -97,6 +97,19 @@ class TransportTest {
   }
 
   @Test
+  void theEndOfAPeerIsReported() throws Exception {
+    Peer a = listed("a", "s");
+    Peer b = listed("b", "s");
+    var hungUp = new CopyOnWriteArrayList<String>();
+    a.loop.execute(() -> a.transport.watchHangUps(hungUp::add));
+    a.reach("b", b);
+
+    b.loop.vertx().close().await();
+    until(() -> !hungUp.isEmpty());
+    assertThat(hungUp).containsOnly("b");
+  }
+
+  @Test
   void withoutTheSecretNothingIsHeardOrTold() throws Exception {
     Peer member = listed("a", "s");
     Peer stranger = listed("b", "guess");
