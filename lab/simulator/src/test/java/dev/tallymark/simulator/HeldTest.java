@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import java.util.stream.IntStream;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,7 +93,10 @@ class HeldTest {
   @Test
   void aPreviewThatTakesSeveralTurnsIsStillComplete() {
     var fleet = new ScriptedFleet(3, 2, 1);
-    Deployment pairs = fleet.deploy("pairs", """
+    Deployment pairs =
+        fleet.deploy(
+            "pairs",
+            """
             .decl gone(parcel: symbol, at: time)
             gone(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
             .decl step(n: number)

@@ -23,7 +23,10 @@ class StandbyFeedTest {
     fleet.catalog.apply(new Change.AddSpare("d000", "d000-c"));
     fleet.startDepotNode("d000-c");
     var senders = new ArrayList<String>();
-    fleet.world.network().tap(message -> senders.add(message.topic() == Topic.FLOW ? message.from() : ""));
+    fleet
+        .world
+        .network()
+        .tap(message -> senders.add(message.topic() == Topic.FLOW ? message.from() : ""));
     scanAndWaitForACheckpoint();
     assertThat(replicaHasState()).isTrue();
     assertThat(senders).contains("d000-a").doesNotContain(REPLICA);
@@ -50,6 +53,7 @@ class StandbyFeedTest {
   }
 
   private boolean replicaHasState() {
-return fleet.member(REPLICA).disk().copy().items().keySet().stream().anyMatch(key -> key[0] == Space.FEED.ordinal());
+    return fleet.member(REPLICA).disk().copy().items().keySet().stream()
+        .anyMatch(key -> key[0] == Space.FEED.ordinal());
   }
 }

@@ -364,7 +364,7 @@ public final class DepotNode implements Depot {
           new LaneFeeds(
               host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
       feeds.overhear(member::heardFromTwin);
-feeds.standByWhile(member::mayTakeOver);
+      feeds.standByWhile(member::mayTakeOver);
       feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
     }
 
@@ -439,11 +439,11 @@ feeds.standByWhile(member::mayTakeOver);
     }
 
     @Override
-public void secondPassed() {
-feeds.tick();
-}
+    public void secondPassed() {
+      feeds.tick();
+    }
 
-@Override
+    @Override
     public boolean lacksLedger() {
       return cipher.isPresent() && !disclosure.hasLedger();
     }

@@ -1,6 +1,5 @@
 package dev.tallymark.server;
 
-import java.util.function.Consumer;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
@@ -41,6 +40,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +75,7 @@ final class NodeServer {
   private final Switchboard board;
   private final Transport transport;
   private Optional<Supervisor<Depot>> depotSupervisor = Optional.empty();
-private Optional<Routes> served = Optional.empty();
+  private Optional<Routes> served = Optional.empty();
 
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
     this.dir = dir;
@@ -144,13 +144,18 @@ private Optional<Routes> served = Optional.empty();
   /** Returns once the fleet can do without this node, or cannot be made to. */
   void handOver() {
     depotSupervisor.ifPresent(this::handOver);
-    // A JVM that exits stands still for 300 ms with its sockets open, and clients would wait for it.
+    // A JVM that exits stands still for 300 ms with its sockets open, and clients would wait for
+    // it.
     served.ifPresent(routes -> awaitOnLoop(done -> routes.close().onComplete(_ -> done.run())));
   }
 
   private void handOver(Supervisor<Depot> supervisor) {
-    awaitOnLoop(done -> supervisor.running().ifPresentOrElse(
-        it -> it.life().enter(() -> it.machines().role().handOver(done)), done));
+    awaitOnLoop(
+        done ->
+            supervisor
+                .running()
+                .ifPresentOrElse(
+                    it -> it.life().enter(() -> it.machines().role().handOver(done)), done));
   }
 
   /** The task is handed what it must run when it has finished. */
@@ -190,7 +195,7 @@ private Optional<Routes> served = Optional.empty();
                 "it has been moved to another machine, and this is the old one; see the runbook before you empty its disk"));
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
-served = Optional.of(routes);
+    served = Optional.of(routes);
     loop.execute(() -> config.toCall(self).forEach(transport::stayReachableBy));
     tls.ifPresent(
         own ->

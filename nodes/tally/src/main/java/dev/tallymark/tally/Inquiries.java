@@ -200,9 +200,11 @@ final class Inquiries {
     }
   }
 
-  private static Optional<byte[]> answer(Twin twin, long name, Kind kind, long program, In details) {
+  private static Optional<byte[]> answer(
+      Twin twin, long name, Kind kind, long program, In details) {
     return switch (kind) {
-      case PREVIEW -> twin.preview(name, program, Preview.Question.read(details)).map(Preview::encode);
+      case PREVIEW ->
+          twin.preview(name, program, Preview.Question.read(details)).map(Preview::encode);
       case WAITING -> twin.waiting(program).map(Inquiries::encode);
       case METERS ->
           twin.readings().isBehind(program, details.signed())

@@ -44,8 +44,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that leaves a depot in one lane. It lives while this member leads or may take over, runs the depot's part of
- * each plan over the committed log, and serves a flow to each twin of each shard.
+ * All that leaves a depot in one lane. It lives while this member leads or may take over, runs the
+ * depot's part of each plan over the committed log, and serves a flow to each twin of each shard.
  */
 final class Feed {
   /** What stays the same from one life of the feed to the next. */
@@ -110,9 +110,9 @@ final class Feed {
   private @Nullable Tenants tenants;
 
   /** While it stands by, it keeps the programs' state current, and has no flow to any twin. */
-private boolean standsBy;
+  private boolean standsBy;
 
-private int nextLink = -1;
+  private int nextLink = -1;
   private LogPoint logEnd = LogPoint.START;
 
   /** Whether a flow has run out of time, with more to send, since the last turn began. */

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FeedThread implements Readers {
   /** What the feed goes by. {@code term} changes whenever its state must be made anew. */
-private record News(long term, boolean leads, Optional<LogFollower.Head> head, Fleet fleet) {}
+  private record News(long term, boolean leads, Optional<LogFollower.Head> head, Fleet fleet) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedThread.class);
 
@@ -45,7 +45,7 @@ private record News(long term, boolean leads, Optional<LogFollower.Head> head, F
 
   // Touched on the first thread only.
   private boolean running;
-private boolean leading;
+  private boolean leading;
   private long inquiries;
   private Tenants.Report report = Tenants.Report.NOTHING;
   private List<List<String>> shards = List.of();
@@ -71,9 +71,10 @@ private boolean leading;
       report = Tenants.Report.NOTHING;
     }
     term = newTerm;
-leading = leads;
+    leading = leads;
     shards = fleet.shards();
-    if ((running || head.isPresent()) && unread.getAndSet(new News(term, leads, head, fleet)) == null) {
+    if ((running || head.isPresent())
+        && unread.getAndSet(new News(term, leads, head, fleet)) == null) {
       host.clock().after(0, () -> take(requireNonNull(unread.getAndSet(null))));
     }
     running = head.isPresent();
@@ -128,7 +129,8 @@ leading = leads;
   }
 
   private void hand(Consumer<Feed> task) {
-    if (running && leading) { host.clock()
+    if (running && leading) {
+      host.clock()
           .after(
               0,
               () -> Optional.ofNullable(run).ifPresent(it -> it.enter(() -> task.accept(it.feed))));
@@ -151,7 +153,7 @@ leading = leads;
           () -> {
             current.feed.follow(news.fleet);
             current.followed.follow(head);
-current.feed.standBy(!news.leads);
+            current.feed.standBy(!news.leads);
           });
     }
   }

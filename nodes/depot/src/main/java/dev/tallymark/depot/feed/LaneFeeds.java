@@ -47,8 +47,8 @@ public final class LaneFeeds {
   private static final int DEPOTS_PER_MILLI = 10;
   private static final long MAX_HEAD_START_MILLIS = 60;
 
-/** A member that stands by reads its log this seldom, since it is waking up that costs. */
-private static final long STANDBY_MILLIS = 3000;
+  /** A member that stands by reads its log this seldom, since it is waking up that costs. */
+  private static final long STANDBY_MILLIS = 3000;
 
   private final Clock clock;
   private final Catalog catalog;
@@ -68,14 +68,14 @@ private static final long STANDBY_MILLIS = 3000;
   private ReplyListener overhearing = (_, _, _) -> {};
   private BooleanSupplier held = () -> false;
   private BooleanSupplier mayTakeOver = () -> false;
-private Fleet fleet;
+  private Fleet fleet;
 
   private long version = -1;
   private long closeEnd;
   private long term;
   private boolean leading;
-private boolean standingBy;
-private long toldThrough;
+  private boolean standingBy;
+  private long toldThrough;
 
   /** {@code committed} says when the log has grown, and whether this member leads. */
   public LaneFeeds(
@@ -126,8 +126,8 @@ private long toldThrough;
   }
 
   /**
-   * A member that does not lead keeps the programs' state current meanwhile, and sends nothing. So it
-   * need not read its whole log when it takes over.
+   * A member that does not lead keeps the programs' state current meanwhile, and sends nothing. So
+   * it need not read its whole log when it takes over.
    */
   public void standByWhile(BooleanSupplier condition) {
     mayTakeOver = condition;

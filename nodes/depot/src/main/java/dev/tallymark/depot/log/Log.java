@@ -447,8 +447,8 @@ public final class Log {
     setAside.report(wasCommittedBeyond(newLength));
     if (wasCommittedBeyond(newLength)) {
       lastCommit.set(point(newLength));
-// What the programs have derived here may follow from entries that are about to go.
-disk.write(new Batch().deletePrefix(Space.FEED.key().toBytes()));
+      // What the programs have derived here may follow from entries that are about to go.
+      disk.write(new Batch().deletePrefix(Space.FEED.key().toBytes()));
     }
     schema.truncate(newLength);
     lastSchemaNews.dropFrom(newLength);

@@ -112,10 +112,10 @@ final class Failover {
   }
 
   boolean isWhole() {
-return whole;
-}
+    return whole;
+  }
 
-void pairChanged(Pair old, Pair next) {
+  void pairChanged(Pair old, Pair next) {
     whole &= next.epoch() == old.epoch() + 1 && next.has(self.name());
     changesWithoutStep = Math.min(changesWithoutStep + 1, MAX_DOUBLINGS);
     change = null;

@@ -29,7 +29,7 @@ public final class Member {
 
     void committed();
 
-void secondPassed();
+    void secondPassed();
 
     void called(String from, long id, byte[] request);
 
@@ -76,9 +76,8 @@ void secondPassed();
   private long sinceBeatMillis = SLOW_TICK_MILLIS;
   private long inStepAt;
 
-/** From then on it knows of every commit that an earlier process on its disk knew of. */
-private boolean hasBeenInStep;
-
+  /** From then on it knows of every commit that an earlier process on its disk knew of. */
+  private boolean hasBeenInStep;
 
   private long spareLagWeight;
 
@@ -161,7 +160,11 @@ private boolean hasBeenInStep;
 
   /** Whether it could go on with a spare, if its partner were lost. */
   public boolean mayTakeOver() {
-    return hasBeenInStep && failover.isWhole() && peers.includeSpares() && !isRetired() && self.oldCopies.lacking().isEmpty();
+    return hasBeenInStep
+        && failover.isWhole()
+        && peers.includeSpares()
+        && !isRetired()
+        && self.oldCopies.lacking().isEmpty();
   }
 
   public boolean isSpare() {
@@ -340,7 +343,7 @@ private boolean hasBeenInStep;
       session.receive(message);
       if (streaming()) {
         inStepAt = self.host.clock().steadyMillis();
-hasBeenInStep = true;
+        hasBeenInStep = true;
         outOfStep.broken();
         lostChanges.ruleOut();
         if (!wasInStep) {
@@ -508,7 +511,7 @@ hasBeenInStep = true;
     }
     if (everyone) {
       self.log.tick();
-listener.secondPassed();
+      listener.secondPassed();
     }
     if (inStep()) {
       peers.forgetCommits();

@@ -1,13 +1,12 @@
 package dev.tallymark.tally.twin;
 
-import org.jspecify.annotations.Nullable;
-import dev.tallymark.node.Alarm;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Planned;
@@ -24,13 +23,15 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes a {@link Preview} by running a copy of a stage's engine under a cut that no depot has made.
  * The copy is thrown away, so the twin's own state and answers are never touched. It runs on the
- * twin's thread, between the twin's turns, so its size, its time and its share of that thread are all bounded.
+ * twin's thread, between the twin's turns, so its size, its time and its share of that thread are
+ * all bounded.
  */
 final class Previewer {
   private static final Logger LOG = LoggerFactory.getLogger(Previewer.class);
@@ -60,8 +61,8 @@ final class Previewer {
   private final Evaluations evaluations;
   private final BooleanSupplier closesByClock;
   private final Alarm nextStep;
-private long restUntil = Long.MIN_VALUE;
-private @Nullable Job job;
+  private long restUntil = Long.MIN_VALUE;
+  private @Nullable Job job;
 
   Previewer(
       Clock clock, Frontier frontier, Evaluations evaluations, BooleanSupplier closesByClock) {
@@ -69,12 +70,12 @@ private @Nullable Job job;
     this.clock = clock;
     this.frontier = frontier;
     this.evaluations = evaluations;
-nextStep = new Alarm(clock, this::step);
+    nextStep = new Alarm(clock, this::step);
   }
 
   /**
-   * Empty if it cannot say just now. It goes on working, and a repeat of the inquiry gets the result.
-   * No program may be on its way into a checkpoint.
+   * Empty if it cannot say just now. It goes on working, and a repeat of the inquiry gets the
+   * result. No program may be on its way into a checkpoint.
    */
   Optional<Preview> preview(long inquiry, long program, Preview.Question question) {
     long start = clock.steadyMillis();
@@ -138,7 +139,14 @@ nextStep = new Alarm(clock, this::step);
                     stream < closes.size() ? closes.get(stream) : Time.NEVER,
                     real.through(stream, real.roster().names().get(depot))));
     Engine engine = evaluation.engine(question.stage());
-    var begun = new Job(inquiry, evaluation, engine, closes, wished, new Collector(planned, question.stage(), real));
+    var begun =
+        new Job(
+            inquiry,
+            evaluation,
+            engine,
+            closes,
+            wished,
+            new Collector(planned, question.stage(), real));
     begun.complete = wished.equals(real);
     if (!begun.complete && engine.stateBytes() <= MAX_STATE_BYTES) {
       begun.attempt(() -> begun.makeCopy(question));
@@ -178,7 +186,13 @@ nextStep = new Alarm(clock, this::step);
     private long slices;
     private @Nullable Engine copy;
 
-    Job(long inquiry, Evaluation evaluation, Engine original, List<Long> closes, Cut wished, Collector sent) {
+    Job(
+        long inquiry,
+        Evaluation evaluation,
+        Engine original,
+        List<Long> closes,
+        Cut wished,
+        Collector sent) {
       this.inquiry = inquiry;
       this.evaluation = evaluation;
       this.original = original;
@@ -194,12 +208,17 @@ nextStep = new Alarm(clock, this::step);
 
     Optional<Preview> askForResult() {
       askedAt = clock.steadyMillis();
-      return copy == null ? Optional.of(new Preview(closes, sent.tuples, complete)) : Optional.empty();
+      return copy == null
+          ? Optional.of(new Preview(closes, sent.tuples, complete))
+          : Optional.empty();
     }
 
     void makeCopy(Preview.Question question) throws IOException {
       Planned planned = sent.planned;
-      Engine made = original instanceof ArrangedEngine arranged ? arranged.copy(sent) : Engines.copy(original, planned.setup(question.stage()), sent);
+      Engine made =
+          original instanceof ArrangedEngine arranged
+              ? arranged.copy(sent)
+              : Engines.copy(original, planned.setup(question.stage()), sent);
       copy = made;
       for (Item.Derived item : question.inputs()) {
         made.receive(planned.send(item.stage(), item.send()).relation(), item.tuple());
@@ -219,7 +238,8 @@ nextStep = new Alarm(clock, this::step);
 
     /** Only the program itself keeps the rows that the copy reads, and it may have gone on. */
     private boolean hasItsRows() {
-      return evaluations.get(sent.planned.id()).equals(Optional.of(evaluation)) && holdOf(original).equals(holdOnRows);
+      return evaluations.get(sent.planned.id()).equals(Optional.of(evaluation))
+          && holdOf(original).equals(holdOnRows);
     }
 
     private static List<Long> holdOf(Engine engine) {
@@ -232,7 +252,11 @@ nextStep = new Alarm(clock, this::step);
         boolean done = running.run(SLICE_FUEL);
         boolean fits = sent.bytes <= MAX_SENT_BYTES;
         complete = done && fits && !lacksADepotsShare(sent.planned, sent.real, wished);
-        if (done || !fits || ++slices == MAX_SLICES || running.stateBytes() > 2 * MAX_STATE_BYTES || clock.steadyMillis() - began > MAX_MILLIS) {
+        if (done
+            || !fits
+            || ++slices == MAX_SLICES
+            || running.stateBytes() > 2 * MAX_STATE_BYTES
+            || clock.steadyMillis() - began > MAX_MILLIS) {
           end();
         }
       } while (copy != null && slices % SLICES_PER_STEP != 0 && clock.steadyMillis() < until);

@@ -423,7 +423,9 @@ public final class Twin {
 
   /** Empty if it cannot say just now. */
   public Optional<Preview> preview(long inquiry, long program, Preview.Question question) {
-    return checkpoints.isSaving(program) ? Optional.empty() : previewer.preview(inquiry, program, question);
+    return checkpoints.isSaving(program)
+        ? Optional.empty()
+        : previewer.preview(inquiry, program, question);
   }
 
   /** Who holds the program back. Empty if it cannot say just now. */
@@ -486,7 +488,7 @@ public final class Twin {
     turn.stop();
     heartbeat.stop();
     waitingReplies.stop();
-previewer.stop();
+    previewer.stop();
     undisclosed.stop();
     intake.stop();
     checkpoints.stop();
