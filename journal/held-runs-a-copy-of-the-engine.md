@@ -21,3 +21,6 @@ So the copy only checks, before each step, that the program's floors and arrange
 
 **Measured** on one busy machine, with one shard: a million scans lay behind a silent depot, and `held` gave the 500 rows that later became the answers.
 It took 284 ms the first time, and 62 to 74 ms in three further calls. So 200 ms would cover about three million scans a shard.
+
+With rows in files, the same million scans take 255 to 306 ms of the twin's thread, nearly all in looking keys up. So 2.4 s cover about eight million a shard on a free core (estimated).
+On cores with five times too many threads, one million were complete in 0.6 s, and three million were not. To go further, the program itself should drop refuted candidates during the silence.
