@@ -132,15 +132,9 @@ final class LogReader implements Outlink.Cursor {
    * have. False if it lacks facts that have expired.
    */
   boolean admitLate(Program program) {
-    if (!pack.isOrdered(program.id())) {
-      return true;
-    }
-    if (!(pack.stray(program.id()) instanceof Stray stray)
-        || stray.position < program.servedFrom()) {
-      return false;
-    }
-    pack.moveForward(stray, log.start());
-    return true;
+    return !pack.isOrdered(program.id())
+        || (pack.stray(program.id()) instanceof Stray stray
+            && stray.position >= program.servedFrom());
   }
 
   @Override

@@ -94,13 +94,6 @@ final class Pack {
     placed.forEach(this::place);
   }
 
-  void moveForward(Stray stray, long to) {
-    if (stray.position < to) {
-      unfile(Set.of(stray));
-      place(new Stray(stray.program, to, false));
-    }
-  }
-
   /** Gives the strays that only a backfill could move another look. */
   void unpark() {
     List<Stray> all = parkedAt.values().stream().flatMap(List::stream).toList();
