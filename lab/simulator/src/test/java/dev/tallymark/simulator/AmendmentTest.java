@@ -13,6 +13,7 @@ import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -82,6 +83,26 @@ class AmendmentTest {
 
     fleet.catalog.setCutOff("t0", false);
     assertThat(fleet.answers("t0", added)).containsExactly(List.of("P"));
+  }
+
+  @Test
+  void aProgramThatReadsOnlyStoredRowsWaitsForNoDepot() {
+    fleet.deploy("missing", example("missing"));
+    fleet.scan("lost", "d000", 10 * HOUR, "arrive");
+    fleet.close(11 * HOUR, "d000");
+    fleet.settle();
+    Runnable mend = fleet.world.network().isolate(List.of("d000-a", "d000-b"));
+    Deployment stored = fleet.deploy("stored", example("missing"));
+    Deployment sent = fleet.deploy("sent", ScriptedFleet.unarrangedMissing());
+    assertThat(fleet.events("t0", stored, Optional.empty()))
+        .anyMatch(event -> event instanceof Tally.Progress told && told.through() == 11 * HOUR);
+    assertThat(fleet.events("t0", sent, Optional.empty())).isEmpty();
+
+    mend.run();
+    fleet.close(40 * HOUR, "d000");
+    assertThat(fleet.answers("t0", stored))
+        .containsExactly(List.of("lost", "d000", 10 * HOUR))
+        .isEqualTo(fleet.answers("t0", sent));
   }
 
   @Test

@@ -59,6 +59,13 @@ final class DepotProgress {
     hasClaim = false;
   }
 
+  /**
+   * The depot derives nothing for these new programs, so they lack nothing of what it has sealed.
+   */
+  void skipHistory(ProgramSet programs) {
+    coverage = coverage.with(programs, coverage.usual());
+  }
+
   private static Coverage following(Coverage before, ProgramSet programs, ProgramSet fresh) {
     return before.retain(programs).with(fresh, Reach.START);
   }

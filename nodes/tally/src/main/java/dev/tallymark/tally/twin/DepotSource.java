@@ -279,11 +279,15 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   /**
-   * The twin has other programs or arrangements, and nothing of the log for those {@code added}.
+   * The twin has other programs or arrangements, and nothing of the log for those {@code added}. Of
+   * those, {@code ofRowsAlone} need nothing but their arrangements.
    */
-  void reorder(ProgramSet added) {
+  void reorder(ProgramSet added, ProgramSet ofRowsAlone) {
     context.refusals.forget(depot);
     progress.follow(context.owner.programs(), added);
+    if (!fenced) {
+      progress.skipHistory(ofRowsAlone);
+    }
     current &= added.isEmpty();
     if (link != null && order.mayNameAnyOf(added)) {
       link.reopen(); // its seals would count what those programs have lost

@@ -49,6 +49,8 @@ final class Frontier implements DepotSource.Owner {
     /** Whether a depot that keeps to the twin's orders could have sent it. */
     boolean couldBeSent(Item item);
 
+    boolean readsOnlyArrangements(long program);
+
     void moved();
 
     /** The depot's flow has left programs or arrangements behind that only a backfill can move. */
@@ -151,7 +153,8 @@ final class Frontier implements DepotSource.Owner {
       programs = running;
       remarks.retain(running::contains);
       rowsSubscribed = OptionalLong.empty();
-      sources.values().forEach(source -> source.reorder(added));
+      ProgramSet ofRowsAlone = added.filter(context.receiver()::readsOnlyArrangements);
+      sources.values().forEach(source -> source.reorder(added, ofRowsAlone));
     }
     switchedOff.follow(fleet);
     switchedOff.joined().forEach(this::enrol);
@@ -248,7 +251,7 @@ final class Frontier implements DepotSource.Owner {
 
   /** These programs have lost what they had. */
   void rewind(List<Long> afresh) {
-    sources.values().forEach(source -> source.reorder(ProgramSet.of(afresh)));
+    sources.values().forEach(source -> source.reorder(ProgramSet.of(afresh), ProgramSet.NONE));
     cuts.discard();
   }
 

@@ -902,6 +902,12 @@ public final class Twin {
     }
 
     @Override
+    public boolean readsOnlyArrangements(long program) {
+      var outline = evaluations.get(program).orElseThrow().planned().outline();
+      return outline.extracts().isEmpty() && outline.remainder().isEmpty();
+    }
+
+    @Override
     public void stranded(String depot) {
       backfills.reported(depot);
     }
