@@ -12,6 +12,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives a step one copy for each rule of a union that it reads, if those rules each select from a
@@ -21,31 +24,46 @@ final class UnfoldUnions {
   private static final int MAX_COPIES = 9;
 
   private final Namespace names;
-  private final Feeds feeds;
+  private Feeds feeds;
+
+  /** The steps as they came, and the branches so far. */
+  private final List<Step> known;
+
+  private final Narrowness narrowness;
   private final Map<String, List<Step>> unions = new HashMap<>();
   private final Map<String, List<String>> branches = new HashMap<>();
   private final List<Step> result = new ArrayList<>();
 
   private UnfoldUnions(List<Step> steps, Namespace names) {
     this.names = names;
+    known = new ArrayList<>(steps);
     feeds = Feeds.of(Steps.program(steps, names));
-    var narrowness = new Narrowness(feeds, names);
-    steps.forEach(
-        step -> unions.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>()).add(step));
-    unions
-        .values()
-        .removeIf(rules -> rules.size() < 2 || !rules.stream().allMatch(this::selectsFacts));
-    // The changes of a state are compacted, which they can be only as a whole.
-    unions
-        .keySet()
-        .removeIf(
-            name -> narrowness.isNarrow(name) || name.startsWith("+") || name.startsWith("-"));
+    narrowness = new Narrowness(feeds, names);
   }
 
   static List<Step> apply(List<Step> steps, Namespace names) {
     var pass = new UnfoldUnions(steps, names);
-    steps.forEach(step -> pass.result.addAll(pass.copiesOf(step)));
+    Map<String, List<Step>> byHead =
+        steps.stream().collect(Collectors.groupingBy(step -> step.head().relation()));
+    for (List<String> component : pass.feeds.dependencies().components()) {
+      component.forEach(relation -> pass.add(relation, byHead.getOrDefault(relation, List.of())));
+    }
     return List.copyOf(pass.result);
+  }
+
+  /** A selection from a union becomes a union itself. */
+  private void add(String relation, List<Step> written) {
+    List<Step> rules = written.stream().flatMap(step -> copiesOf(step).stream()).toList();
+    // The changes of a state are compacted, which they can be only as a whole.
+    boolean isState = relation.startsWith("+") || relation.startsWith("-");
+    if (rules.size() > 1
+        && rules.size() <= MAX_COPIES
+        && !isState
+        && !narrowness.isNarrow(relation)
+        && selectFacts(rules)) {
+      unions.put(relation, rules);
+    }
+    result.addAll(rules);
   }
 
   private List<Step> copiesOf(Step step) {
@@ -57,7 +75,7 @@ final class UnfoldUnions {
           case Step.Rank _ -> List.of();
         };
     List<Step> copies = List.of(step);
-    for (Atom atom : step instanceof Step.Join && joined.size() < 2 ? List.<Atom>of() : joined) {
+    for (Atom atom : joined) {
       if (unions.get(atom.relation()) instanceof List<Step> rules
           && copies.size() * rules.size() <= MAX_COPIES
           && Collections.frequency(Steps.atoms(step), atom) == 1) {
@@ -84,15 +102,27 @@ final class UnfoldUnions {
     String union = rule.head().relation();
     String branch = names.declareLike(union + "/branch", union);
     result.add(Steps.withHead(rule, Steps.renamed(rule.head(), branch)));
+    known.add(result.getLast());
+    feeds = Feeds.of(Steps.program(known, names));
     return branch;
   }
 
   /** Without the clock, a set may be far smaller than the facts behind it. */
-  private boolean selectsFacts(Step rule) {
-    return StreamSelection.of(rule.head().relation(), List.of(rule), feeds, names)
-        .filter(
-            selection ->
-                selection.hasClock() && selection.subjectInHead() >= 0 && selection.worksOnTokens())
-        .isPresent();
+  private boolean selectFacts(List<Step> rules) {
+    List<StreamSelection> selections =
+        rules.stream()
+            .flatMap(rule -> selectionOf(rule).stream())
+            .filter(StreamSelection::worksOnTokens)
+            .toList();
+    return selections.size() == rules.size()
+        && selections.stream().anyMatch(one -> one.hasClock() && one.subjectInHead() >= 0);
+  }
+
+  private Optional<StreamSelection> selectionOf(Step rule) {
+    return StreamSelection.of(
+        rule.head().relation(),
+        Stream.concat(result.stream(), Stream.of(rule)).toList(),
+        feeds,
+        names);
   }
 }

@@ -104,7 +104,12 @@ public final class Variants {
  out(p, u) :- seen(p, t), seen(p, u), t < u, u <= t + #.
  out(p, t) :- seen(p, t), !{ move{parcel: p, at: u}, t < u, u <= t + # }.""",
           """
- .decl lost(p: symbol, e: symbol, t: time)
+          .decl raw(p: symbol, d: symbol, t: time, known: time)
+          raw(p, d, t, t) :- scan{parcel: p, depot: d, at: t}.
+          raw(p, d, t, u) :- move{parcel: p, depot: d, at: u}, t = bucket(u, 3).
+          out(p, t) :- raw(p, d, t, _), !{ pack{item: p, depot: d, at: v}, t <= v, v <= t + # }.""",
+          """
+          .decl lost(p: symbol, e: symbol, t: time)
  lost(p, e, t) :- move{parcel: p, next: e, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
  out(p, t) :- lost(p, "d001", t).""",
           """
