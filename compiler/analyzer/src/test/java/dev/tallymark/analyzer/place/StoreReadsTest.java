@@ -98,6 +98,18 @@ class StoreReadsTest {
   }
 
   @Test
+  void aConstantOfOneUseDoesNotNarrowTheOthers() {
+    String rules =
+        """
+        .decl leg(p: symbol, d: symbol, t: time)
+        leg(p, d, u) :- dispatch{parcel: p, depot: d, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 1d.
+        out(p, t) :- leg(p, "d1", t).
+        out(p, t) :- leg(p, "d2", t).""";
+    Plan plan = plan(OUT + rules, LocalWork.ON_SHARDS, StartPoint.BEGINNING);
+    assertThat(SentFacts.of(plan).values()).hasSize(2).noneMatch(SentFacts::isNarrow);
+  }
+
+  @Test
   void oneEarlyRowRefutesAMinimumThatMustBeLate() {
     String next =
         OUT
