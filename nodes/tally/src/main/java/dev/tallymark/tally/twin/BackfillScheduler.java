@@ -103,13 +103,12 @@ final class BackfillScheduler {
   }
 
   /** Takes a little of what the depots have sent, and says whether it did. */
-  boolean work() {
-    boolean tookRows = rows.work();
-    return workOnCohorts() || tookRows;
+  boolean workOnRows() {
+    return rows.work();
   }
 
-  /** Every other turn goes to the shortest. */
-  private boolean workOnCohorts() {
+  /** The same for the cohorts. Every other turn goes to the shortest. */
+  boolean workOnCohorts() {
     shortestsTurn = !shortestsTurn;
     if (shortestsTurn) {
       var shortestFirst = new ArrayList<>(cohorts);

@@ -77,6 +77,7 @@ final class DepotIntake {
   private final BackfillScheduler backfills;
   private final Alarm turn;
   private final Alarm review;
+  private final EqualTime history;
   private final long maxBacklog;
   private final Map<String, Depot> depots = new HashMap<>();
 
@@ -113,6 +114,10 @@ final class DepotIntake {
     this.budgets = budgets;
     this.backfills = backfills;
     this.turn = turn;
+    history =
+        new EqualTime(
+            clock::steadyMillis,
+            List.of(this::catchUp, backfills::workOnRows, backfills::workOnCohorts));
     review = new Alarm(clock, this::review);
     maxBacklog = Math.min(MAX_BACKLOG, roomBytes / BYTES_A_TUPLE);
   }
@@ -161,18 +166,14 @@ final class DepotIntake {
           ROUND_MILLIS * (onlyBusy && !evaluations.areAtRest() ? 1 : TURNS_A_CATCH_UP);
       long rounds =
           Math.min(1 + waited / millisARound, evaluations.arePassingOnAClose() ? 1 : MOST_ROUNDS);
-      for (caughtUpSome = false; rounds > 0 && catchUpRound(); rounds--) {
+      long end = now() + rounds * ROUND_MILLIS;
+      for (caughtUpSome = false; rounds > 0 && history.round(); ) {
         caughtUpSome = true;
+        rounds = now() < end ? rounds - 1 : 0;
       }
       catchUpEndedAt = now();
       took |= caughtUpSome;
     }
-    return took;
-  }
-
-  private boolean catchUpRound() {
-    boolean took = catchUp();
-    took |= backfills.work();
     return took;
   }
 
