@@ -33,6 +33,19 @@ Each row is measured with `SharingCosts examples/northgate FOLDER:'.*' N 1000000
 Under a start, `reached` now keeps 0.7 MiB in place of 84, and its history costs 17 ns a fact in place of 396. **Live it costs more,** 2,270 against 930, since each dispatch loads its parcel's earlier rows.
 Two broad shapes also got worse on the shards: a median of stays (1,230 to 1,530), and a count with a condition on `due` (380 to 710).
 
+| `SharingCosts` on those shapes, µs a live fact | before | after |
+| --- | ---: | ---: |
+| 30 narrow programs (`30 100000 42 start`) | 12.3 | 6.3 |
+| 3,000 narrow programs, with 6,529 answers both times | 586 | 369 |
+| the same without the 125 that count whole facts | 291 | 23 |
+| the median of the broad programs (`40 1000000 60` before, `100 500000 42` after) | 0.29 | 0.12 |
+
+These totals also have the store in files, its shared sifts, and static tables as filters. They are single runs on a saturated machine.
+**Both targets are missed.** 3,000 narrow programs take 59 times the CPU of 30, or 8 times without the counts of whole facts, where the aim is 3. The median broad one takes 119 ns, where the aim is 100.
+
+Of four programs that others wrote for a carrier, three took an engine at every depot, and with `local_work=shards` none does.
+They showed one gap, a union of punctual and late facts that is read through a projection, which `UnfoldUnions` now follows. Two still keep a derived relation with a row for most scans.
+
 ## Who chooses
 
 | option | why not, or why |
