@@ -38,7 +38,7 @@ The worst wait in ms, as `progress` / ack, with three sites, 600 scans a second 
 | owner stopped | 2,330 / 1,129 | 35 to 44 / 120 to 131 | the same |
 
 - **Idle CPU** of a site of three was 7.4 to 8.1 ms a second, without the replica's share of the programs. The 13.5 of before is from another machine.
-- **Needless failovers:** none at three sites in ten minutes, on 32 cores with a load of 60 to 148. On such cores a paused replica cost 390 ms.
+- **Needless failovers:** none at three sites in ten minutes, on 32 cores with a load of 60 to 148. With a load near 180, where the calm wait was 115 ms, a fault cost up to 789 ms.
 - **Waves:** all 21 nodes of six sites were restarted on eight overloaded cores. No scan was refused. `progress` waited 483 ms at most, and acks 933.
 - The stopped owner's 120 ms look like the scanner's second try after 100 ms. An exiting JVM waits up to 300 ms for threads in native code, with its sockets open. So the HTTP server now closes first. That was not measured again on quiet cores.
 
