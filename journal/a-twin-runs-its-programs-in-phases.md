@@ -45,13 +45,13 @@ Each figure is **one run**, in a cold JVM with a profiler on. Five such runs sha
 - Members of a family wait for each other's lock on a page of verdicts: 3 s of 59 with 100 broad programs.
 
 On real fleets of 3,011 programs that each shared eight cores with their depots, all were live after 164 s with two workers and 142 s with four. The runs with one and with eight had not
-got there when we stopped them, at about 180 s. Those cores were largely taken by other work, so that shows no scaling, and it may show a loss where cores are oversubscribed: a worker that loses its core holds up its phase.
+got there when we stopped them, at about 180 s. Two tally nodes, their compilers and the depots competed for those cores, so that shows no scaling, and it may show a loss where cores are oversubscribed: a worker that loses its core holds up its phase.
 
 ## What we got wrong
 
 - **That a slice takes under a millisecond.** A step took 0.2 to 2.7 µs on a loaded machine, where we assumed 0.05. So slices took up to 39 ms, while the other workers waited.
   Now the clock ends a turn, and a slice can yield after each sixteenth.
-- **That the serial part was outboxes and the notary.** They were a few percent. It was a list of old rows' chunks that each seal walked: 73% of the serial time in one run. Removing it took that run from 93 s to 24.
+- **That the serial part was outboxes and the notary.** They were a few percent. It was a list of old rows' chunks that each seal walked: 73% of the serial time in one run. The new reader of history has none, and with it that run went from 93 s to 24.
 
 ## Live programs go first
 
@@ -65,6 +65,9 @@ Four things made a live close wait for a backfill. We found them by reading, and
 
 A round of catching up also took rows for every core, but one message of a cohort. At 60 depots, rows had 64% of the twin's thread and cohorts 2%, and hardly any program was live.
 They now get equal time (`EqualTime`). We have not repeated that run.
+
+**Still open: a burst can suspend a program whose window fits.** A count of distinct parcels by the hour, sent 40 hours of scans at once to a node with 512 MiB of heap, was suspended for its own state.
+By reading, a program takes in rows however far they are past its cut, and the stops of a large program hold back only its extracts.
 
 ## Races are found without threads
 
