@@ -180,4 +180,11 @@ public interface Engine {
 
   /** Adds those that arose in front of the engine, so that they are saved with it. */
   void countUndefined(long results);
+
+  /** An engine that has been made, and has yet to read its saved rows. */
+  @FunctionalInterface
+  interface Restoring {
+    /** It takes nearly all the time, and may run on any thread that the engine may run on. */
+    Engine finish() throws IOException;
+  }
 }

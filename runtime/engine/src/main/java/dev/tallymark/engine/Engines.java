@@ -59,6 +59,11 @@ public final class Engines {
 
   public static Engine restore(Engine.Setup setup, Engine.Sink sink, Pages pages, InputStream saved)
       throws IOException {
+    return beginRestore(setup, sink, pages, saved).finish();
+  }
+
+  public static Engine.Restoring beginRestore(
+      Engine.Setup setup, Engine.Sink sink, Pages pages, InputStream saved) throws IOException {
     return StageEngine.restore(setup, sink, pages, saved);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
@@ -61,7 +62,7 @@ public final class Blob {
 
   private final Disk disk;
   private final byte[] key;
-  private long bytesRead;
+  private final LongAdder bytesRead = new LongAdder();
 
   /** The blob owns every key that starts with this one. */
   public Blob(Disk disk, byte[] key) {
@@ -78,7 +79,10 @@ public final class Blob {
     return new Draft(header());
   }
 
-  /** Throws {@link Unreadable} if the reader makes no sense of it. */
+  /**
+   * Several threads may read its sections at once. Throws {@link Unreadable} if the reader makes no
+   * sense of it.
+   */
   public <T> Optional<T> read(Reader<T> reader) {
     return header()
         .map(
@@ -102,7 +106,7 @@ public final class Blob {
 
   /** All that {@link #read} has fetched so far. */
   public long bytesRead() {
-    return bytesRead;
+    return bytesRead.sum();
   }
 
   private Optional<Header> header() {
@@ -127,7 +131,7 @@ public final class Blob {
             if (bytes == null) {
               throw new In.Malformed("a checkpoint lacks a piece");
             }
-            bytesRead += bytes.length;
+            bytesRead.add(bytes.length);
             return new ByteArrayInputStream(bytes);
           }
         });

@@ -36,6 +36,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public final class Arrangements {
   public interface EngineMaker {
     Optional<Engine> make(Engine.Setup setup) throws IOException;
   }
+
+  /** An engine that is made with the setup can be connected to its arrangements. */
+  public record Socket(Engine.Setup setup, UnaryOperator<Engine> connect) {}
 
   /** How much is arranged. */
   public record Census(int arrangements, int readers, long rows, long bytes) {}
@@ -138,10 +142,16 @@ public final class Arrangements {
   public Optional<Engine> engine(
       Planned planned, int stage, InputOwner owner, EngineMaker maker, boolean restoring)
       throws IOException {
+    Socket socket = socket(planned, stage, owner, restoring);
+    return maker.make(socket.setup).map(socket.connect);
+  }
+
+  /** The same in two steps, between which the engine may be restored on another thread. */
+  public Socket socket(Planned planned, int stage, InputOwner owner, boolean restoring) {
     Engine.Setup setup = planned.setup(stage);
     List<ArrangedRead> reads = ArrangedReads.of(setup.schema(), setup.stage());
     if (reads.isEmpty()) {
-      return maker.make(setup);
+      return new Socket(setup, engine -> engine);
     }
     var chosen = new HashMap<String, SharedArrangement>();
     // The broadest tables choose first, since what they order may serve the others too.
@@ -158,28 +168,27 @@ public final class Arrangements {
                 setup, reads, read -> requireNonNull(chosen.get(read.relation())).rows)
             .startingAt(planned.program().startPoint().start())
             .keptIn(owner.pages());
-    return maker
-        .make(wiring.setup())
-        .map(
-            inner -> {
-              var engine =
-                  new ArrangedEngine(wiring, inner, batchOf(0), host.clock()::wallMillis, owner);
-              for (ArrangedInput input : engine.inputs()) {
-                String relation = input.read().relation();
-                var name = new ArrangementReader.Name(planned.id(), stage, relation);
-                byProgram
-                    .computeIfAbsent(planned.id(), _ -> new ArrayList<>())
-                    .add(
-                        new ArrangementReader(
-                            name,
-                            planned.program().author(),
-                            engine,
-                            input,
-                            owner,
-                            requireNonNull(chosen.get(relation))));
-              }
-              return engine;
-            });
+    return new Socket(
+        wiring.setup(),
+        inner -> {
+          var engine =
+              new ArrangedEngine(wiring, inner, batchOf(0), host.clock()::wallMillis, owner);
+          for (ArrangedInput input : engine.inputs()) {
+            String relation = input.read().relation();
+            var name = new ArrangementReader.Name(planned.id(), stage, relation);
+            byProgram
+                .computeIfAbsent(planned.id(), _ -> new ArrayList<>())
+                .add(
+                    new ArrangementReader(
+                        name,
+                        planned.program().author(),
+                        engine,
+                        input,
+                        owner,
+                        requireNonNull(chosen.get(relation))));
+          }
+          return engine;
+        });
   }
 
   /** Those that may read the arrangements at once, between appends. */

@@ -149,7 +149,12 @@ public final class TwinFiles {
     folder.check(
         files,
         failed -> {
-          files.forEach(file -> note(file, failed.contains(file)));
+          int known = damaged.size();
+          var unsound = Set.copyOf(failed);
+          files.forEach(file -> note(file, unsound.contains(file)));
+          if (damaged.size() > known) {
+            report();
+          }
           long bytes = damaged.isEmpty() ? StoredFile.bytesOf(folder.list()) : 0;
           scrubAt =
               host.clock().steadyMillis()
@@ -157,6 +162,17 @@ public final class TwinFiles {
                       bytes / SCRUB_BYTES_A_MILLI, SHORTEST_SCRUB_MILLIS, LONGEST_SCRUB_MILLIS);
           done.run();
         });
+  }
+
+  /** Others may only have been deleted during the check. */
+  private void report() {
+    List<StoredFile> needed = named.get().stream().filter(damaged::contains).toList();
+    if (!needed.isEmpty()) {
+      LOG.error(
+          "{} of the store's files are damaged or missing, such as {}",
+          needed.size(),
+          needed.getFirst());
+    }
   }
 
   private void note(StoredFile file, boolean failed) {
@@ -167,8 +183,8 @@ public final class TwinFiles {
     }
     if (!failed && !givenUp.contains(file)) {
       damaged.remove(file);
-    } else if (damaged.add(file) && named.get().contains(file)) {
-      LOG.error("the store's file {} is damaged or missing", file);
+    } else {
+      damaged.add(file);
     }
   }
 }

@@ -21,13 +21,14 @@ import dev.tallymark.tally.exchange.StageCuts;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * One program on one twin: an engine for each of the plan's stages after the depots'. One worker at
@@ -61,6 +62,7 @@ final class Evaluation implements InputOwner {
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
+  private final List<SavedStage> unread = new ArrayList<>(0);
   private List<Item.Derived> unsent = new ArrayList<>();
   private long backlog;
   private long ballast;
@@ -74,7 +76,12 @@ final class Evaluation implements InputOwner {
 
   private boolean finishedMore = true;
 
-  /** {@code saved} has a section for each stage, or is empty for a new program. */
+  private record SavedStage(Engine.Restoring engine, Consumer<Engine> add) {}
+
+  /**
+   * {@code saved} is empty for a new program. Otherwise it has a section for each stage, and {@link
+   * #readSaved} and {@link #resume} must follow.
+   */
   Evaluation(
       Planned planned,
       Leash leash,
@@ -105,24 +112,44 @@ final class Evaluation implements InputOwner {
                 }
                 unsent.add(new Item.Derived(planned.id(), stage, send, tuple));
               });
-      Arrangements.EngineMaker maker =
-          setup ->
-              restoring
-                  ? Optional.of(Engines.restore(setup, sink, leash.pages(), saved.next()))
-                  : leash.create(setup, sink);
-      if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
-          instanceof Engine made) {
-        leash.keepsRules(restoring ? made.basicCodeBytes() : 0);
-        stages.put(stage, new TallyStage(made, ticks, passed));
-        extracts.add(planned, stage, made, this);
+      Arrangements.Socket socket = arrangements.socket(planned, stage, this, restoring);
+      Consumer<Engine> add =
+          inner -> {
+            Engine made = socket.connect().apply(inner);
+            leash.keepsRules(restoring ? made.basicCodeBytes() : 0);
+            stages.put(stage, new TallyStage(made, ticks, passed));
+            extracts.add(planned, stage, made, this);
+          };
+      if (restoring) {
+        unread.add(
+            new SavedStage(
+                Engines.beginRestore(socket.setup(), sink, leash.pages(), saved.next()), add));
+      } else {
+        leash.create(socket.setup(), sink).ifPresent(add);
       }
     }
-    if (restoring) {
-      leash.restored(ownBytes());
-      // It may have been saved beyond its quota, while it waited for a depot.
-      leash.setDelayed(true);
-      leash.waitsWith(pendingCandidates());
+  }
+
+  /** On any worker. */
+  List<Engine> readSaved() {
+    var engines = new ArrayList<Engine>();
+    try {
+      for (SavedStage stage : unread) {
+        engines.add(stage.engine.finish());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return engines;
+  }
+
+  /** Takes what {@link #readSaved} gave. */
+  void resume(List<Engine> engines) {
+    engines.forEach(engine -> unread.removeFirst().add.accept(engine));
+    leash.restored(ownBytes());
+    // It may have been saved beyond its quota, while it waited for a depot.
+    leash.setDelayed(true);
+    leash.waitsWith(pendingCandidates());
   }
 
   Deployment program() {

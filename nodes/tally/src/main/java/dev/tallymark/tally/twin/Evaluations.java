@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
@@ -522,6 +523,12 @@ final class Evaluations {
     arrangements.restore(new In(in.bytes()));
     for (Deployment program : saved) {
       start(program, sections);
+    }
+    var restored = List.copyOf(running.values());
+    List<List<Engine>> engines =
+        arrangements.workers().map(restored, 1, (one, _) -> one.readSaved());
+    for (int i = 0; i < restored.size(); i++) {
+      restored.get(i).resume(engines.get(i));
     }
     for (Deployment program : leftOut) {
       start(program, Collections.emptyIterator());

@@ -142,7 +142,7 @@ public final class StageEngine implements Engine {
     return new StageEngine(setup, sink, new Machine(pages), false, pseudonyms);
   }
 
-  public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved)
+  public static Restoring restore(Setup setup, Sink sink, Pages pages, InputStream saved)
       throws IOException {
     var in = new PushbackInputStream(saved);
     boolean hasFixed = FixedFirstSaving.takeMarker(in);
@@ -152,9 +152,11 @@ public final class StageEngine implements Engine {
             : setup;
     var engine =
         new StageEngine(loaded, sink, new Machine(pages), true, Snapshot.readHasPseudonyms(in));
-    engine.restoreFixed(in, hasFixed);
-    engine.restore(in);
-    return engine;
+    return () -> {
+      engine.restoreFixed(in, hasFixed);
+      engine.restore(in);
+      return engine;
+    };
   }
 
   private void connectInput(Setup setup, LiveTable table) {
