@@ -87,8 +87,7 @@ final class FileFolder {
   private void remove(StoredFile file) {
     if (files.remove(file) instanceof MappedFile gone) {
       try {
-        // Unmapping and freeing a large file take tens of milliseconds.
-        all.threads().execute(gone.retireAs(unsyncedPath()));
+        all.reaper().execute(gone.retireAs(unsyncedPath()));
       } catch (IOException e) {
         throw RocksStore.failure(e);
       }

@@ -1,5 +1,7 @@
 package dev.tallymark.server.host;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import dev.tallymark.storage.FileStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +37,8 @@ public final class MappedFiles implements AutoCloseable {
           Thread.ofPlatform().name("files-", 0).daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private final AtomicLong room = new AtomicLong();
+  private final ExecutorService reaper = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("file-reaper").daemon().factory());
+private final AtomicLong room = new AtomicLong();
   private volatile long lookAt = System.nanoTime();
   private boolean listed;
 
@@ -60,7 +63,7 @@ public final class MappedFiles implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     threads.close();
-    all().forEach(FileFolder::close);
+    all().forEach(FileFolder::close); reaper.close();
   }
 
   synchronized FileFolder folder(String prefix) {
@@ -80,7 +83,10 @@ public final class MappedFiles implements AutoCloseable {
     return threads;
   }
 
-  long room() {
+  /** Unmapping and freeing a large file take tens of milliseconds, and thousands may go at once. */
+Executor reaper() { return reaper; }
+
+long room() {
     if (System.nanoTime() - lookAt >= 0) {
       room.set(directory.toFile().getUsableSpace());
       lookAt = System.nanoTime() + LOOK_NANOS;

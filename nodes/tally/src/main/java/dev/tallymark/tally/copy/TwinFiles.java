@@ -55,9 +55,11 @@ public final class TwinFiles {
     return urgentChecks > 0;
   }
 
-  /** Whether any of them is known to be damaged. */
+  boolean hasDamage() { return !damaged.isEmpty(); }
+
+/** Whether any of them is known to be damaged. */
   public boolean hasDamageIn(Collection<StoredFile> files) {
-    return !damaged.isEmpty() && files.stream().anyMatch(damaged::contains);
+    return hasDamage() && files.stream().anyMatch(damaged::contains);
   }
 
   /** Those of them that are not here, or are damaged. */
