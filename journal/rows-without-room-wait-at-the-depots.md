@@ -1,4 +1,4 @@
-# Rows that have no room wait at the depots, and nobody is suspended
+# Rows that have no room wait at the depots, and only hoarders are suspended
 
 **Problem.** A lane whose arrangements did not fit chose readers to suspend (`SuspensionChoice`: backfills first, then the author who held most).
 Suspending a program at both twins loses its state once its facts have expired, so a full disk could lose data. And with one store for each stream and key,
@@ -21,8 +21,15 @@ The last rule gave every answer, but the node first ran out of disk and restarte
 the reserve was a quarter of a small store, and less than what was already on its way. So the reserve is at least 6 MiB.
 The test's disk grew from 3 MiB to 30 MiB on the way, since rows leave a segment at a time, and 3 MiB did not hold two segments.
 
+## Suspending nobody was wrong
+We deleted the choice of a victim altogether. A model-written trial on real processes then had one analyst's 1000-day look-back fill the disk, and a program with a one-hour window
+stood still until the other was deleted. No close can end that wait, which breaks I6. Our own test had only a stateless bystander, and missed it.
+
+So the choice is back, as `RowHoarders`, but as the last resort. It needs all of these: the rows themselves took at least half a reserve of the last room; no file is about to be deleted;
+20 s have passed like that; and some other program would then go on. Before, a disk that anything had filled cost a program at once.
+
 ## What it costs
-- A program that keeps a stream for ever can now hold up the other readers of its lane until somebody deletes it or adds room. Before, it was suspended. Higher lanes have smaller reserves, and go on.
+- Rows leave a segment at a time, which can be 16 MiB of long texts. On a disk with room for only one or two, a wait can last until room is added.
 - A restart forgets how much the slowest has taken, so it may take half again. An eighth of the reserve is always left.
 
 ## A write that fails anyway

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeFiles;
@@ -15,10 +16,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Rows that have no room wait in the depots' logs. No program is suspended, and none is lost. */
+/** Rows that have no room wait in the depots' logs. Only hoarders are suspended. */
 class OutOfRoomTest {
   private static final long DAY = 24 * HOUR;
   private static final long HEAP_BYTES = 8 << 20;
@@ -29,6 +31,13 @@ class OutOfRoomTest {
       .decl seen(parcel: symbol)
       .output seen
       seen(p) :- scan{parcel: p, status: "watched"}.""";
+
+  /** It keeps the scans that its argument selects for years. */
+  private static final String HOARDER =
+      """
+      .decl first(parcel: symbol)
+      .output first
+      first(p) :- scan{parcel: p, at: t, status: "rare"}, !{ scan{parcel: p, at: u%s}, t - 1000d <= u, u < t }.""";
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> HEAP_BYTES);
   private final Deployment missing = fleet.deploy("missing", example("missing"));
@@ -101,6 +110,61 @@ class OutOfRoomTest {
     assertAllAnswered(102 * DAY);
     assertThat(meters().waitsForRoom()).isFalse();
     assertThat(fleet.tally("t0").starts()).as("restarts for want of room").isOne();
+  }
+
+  @Test
+  void aProgramThatKeepsEverybodysRowsForYearsGoesAndTheOthersGoOn() {
+    assertOnlyTheyAreSuspended(List.of(addHoarder("all", "")));
+  }
+
+  @Test
+  void soDoTheProgramsOfAnAuthorWhoHasManySuch() {
+    assertOnlyTheyAreSuspended(
+        IntStream.range(0, 10)
+            .mapToObj(i -> addHoarder("h" + i, ", status: \"delivered\""))
+            .toList());
+  }
+
+  @Test
+  void aDiskThatSomethingElseHasFilledCostsNotEvenAHoarder() {
+    Deployment hoarder = addHoarder("all", "");
+    scan("d000", 1);
+    files.denyRoom(true);
+    fleet.close(1, "d000", "d001");
+    scan("d000", 2);
+    fleet.world.run(300_000);
+    assertThat(meters().waitsForRoom()).isTrue();
+
+    files.denyRoom(false);
+    assertAllAnswered(2 * DAY);
+    assertThat(fleet.tally("t0").node().suspended(hoarder)).isEmpty();
+  }
+
+  private void assertOnlyTheyAreSuspended(List<Deployment> hoarders) {
+    // Several segments, since rows leave a segment at a time.
+    files.setCapacity(16 * DISK_BYTES);
+    for (int day = 1; day <= 100; day++) {
+      scan("d000", day * DAY, 1_000, 256);
+      fleet.close(day * DAY, "d000", "d001");
+      fleet.world.run(1_000);
+    }
+    fleet.world.run(600_000);
+
+    assertThat(hoarders)
+        .allSatisfy(
+            one ->
+                assertThat(fleet.tally("t0").node().suspended(one))
+                    .get()
+                    .asString()
+                    .contains("fill the disk"));
+    assertAllAnswered(102 * DAY);
+    assertThat(fleet.tally("t0").starts()).isOne();
+  }
+
+  private Deployment addHoarder(String name, String selection) {
+    fleet.catalog.apply(new Change.AddProgram(name, HOARDER.formatted(selection), 0, true, "eve"));
+    fleet.settle();
+    return requireNonNull(fleet.catalog.fleet().programs().get(name));
   }
 
   private void scan(String depot, long at) {

@@ -1,7 +1,5 @@
 package dev.tallymark.server.host;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import dev.tallymark.storage.FileStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +37,9 @@ public final class MappedFiles implements AutoCloseable {
           Thread.ofPlatform().name("files-", 0).daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private final ExecutorService reaper = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("file-reaper").daemon().factory());
-private final AtomicLong room = new AtomicLong();
+  private final ExecutorService reaper =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("file-reaper").daemon().factory());
+  private final AtomicLong room = new AtomicLong();
   private volatile long lookAt = System.nanoTime();
   private boolean listed;
 
@@ -63,7 +64,8 @@ private final AtomicLong room = new AtomicLong();
   public void close() {
     threads.shutdownNow();
     threads.close();
-    all().forEach(FileFolder::close); reaper.close();
+    all().forEach(FileFolder::close);
+    reaper.close();
   }
 
   synchronized FileFolder folder(String prefix) {
@@ -84,9 +86,11 @@ private final AtomicLong room = new AtomicLong();
   }
 
   /** Unmapping and freeing a large file take tens of milliseconds, and thousands may go at once. */
-Executor reaper() { return reaper; }
+  Executor reaper() {
+    return reaper;
+  }
 
-long room() {
+  long room() {
     if (System.nanoTime() - lookAt >= 0) {
       room.set(directory.toFile().getUsableSpace());
       lookAt = System.nanoTime() + LOOK_NANOS;

@@ -162,6 +162,14 @@ final class ArrangementStore {
     return place.files().room();
   }
 
+  /** Whether the rows have taken the last room, and no file is about to be deleted. */
+  boolean hasFilledTheDisk() {
+    return !live.isEmpty()
+        && room() == RowRoom.NONE
+        && gauge.rowsTookTheRest()
+        && place.files().list().size() <= files().size();
+  }
+
   /** Buffered rows count as if they had been written, since the next checkpoint will write them. */
   RowRoom room() {
     long buffered = live.values().stream().mapToLong(SharedArrangement::bufferedBytes).sum();

@@ -68,6 +68,7 @@ public final class Arrangements {
   private static final int ROWS_A_TASK = 2_048;
   private static final int ROWS_AHEAD_A_WORKER = 32_768;
   private static final long SIFT_AHEAD_MILLIS = 6;
+  private static final long FULL_PATIENCE_MILLIS = 20_000;
 
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
@@ -90,6 +91,7 @@ public final class Arrangements {
   /** What each table read when the checkpoint began that is being written, or was restored. */
   private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
+  private long fullSince = Long.MAX_VALUE;
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
   private boolean mayNarrow;
@@ -205,7 +207,6 @@ public final class Arrangements {
   }
 
   public void remove(long program) {
-
     for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
       reader.current.readers.remove(reader);
       reader.engine.close();
@@ -308,6 +309,26 @@ public final class Arrangements {
           !one.readers.isEmpty() && one.readers.stream().allMatch(ArrangementReader::mayMove);
     }
     rewrites.review(host.clock().steadyMillis());
+    suspendHoarders();
+  }
+
+  /** No close can end such a wait, and one program must not hold up the others for ever (I6). */
+  private void suspendHoarders() {
+    long now = host.clock().steadyMillis();
+    fullSince = store.hasFilledTheDisk() ? Math.min(fullSince, now) : Long.MAX_VALUE;
+    if (now - FULL_PATIENCE_MILLIS < fullSince) {
+      return;
+    }
+    fullSince = Long.MAX_VALUE;
+    List<ArrangementReader> hoarders =
+        RowHoarders.among(store.all(), intake.backfilling(), intake.present());
+    if (hoarders.stream().map(reader -> reader.name.program()).distinct().count()
+        < byProgram.size()) {
+      hoarders.forEach(
+          reader ->
+              reader.owner.stop(
+                  "the rows of its window fill the disk of a tally node, and hold up other programs; shorten its window, or add room"));
+    }
   }
 
   /**

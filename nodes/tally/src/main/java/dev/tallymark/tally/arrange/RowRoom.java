@@ -5,8 +5,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How much room the disk has for a lane's rows, and so which depots may send more. Rows leave only
- * when the slowest depot moves on, so the last room is kept for that one. Nothing is suspended:
- * what has to wait stays in the depots' logs.
+ * when the slowest depot moves on, so the last room is kept for that one. What has to wait stays in
+ * the depots' logs.
  */
 enum RowRoom {
   AMPLE,
@@ -36,6 +36,12 @@ enum RowRoom {
     private long leastStoredBytes = Long.MAX_VALUE;
 
     private RowRoom leastLogged = AMPLE;
+    private boolean rowsTookTheRest;
+
+    /** Whether the last reading found no room because of the rows, and not of something else. */
+    boolean rowsTookTheRest() {
+      return rowsTookTheRest;
+    }
 
     RowRoom read(long freeBytes, long storedBytes, long reserveBytes) {
       long reserve =
@@ -52,6 +58,7 @@ enum RowRoom {
                 ? NONE
                 : RESERVED;
       }
+      rowsTookTheRest = room == NONE && storedBytes - leastStoredBytes >= reserve / 2;
       if (room.compareTo(leastLogged) > 0) {
         LOG.warn(
             "rows take {} MiB and the disk has {} MiB free, so {}",

@@ -55,9 +55,11 @@ public final class TwinFiles {
     return urgentChecks > 0;
   }
 
-  boolean hasDamage() { return !damaged.isEmpty(); }
+  boolean hasDamage() {
+    return !damaged.isEmpty();
+  }
 
-/** Whether any of them is known to be damaged. */
+  /** Whether any of them is known to be damaged. */
   public boolean hasDamageIn(Collection<StoredFile> files) {
     return hasDamage() && files.stream().anyMatch(damaged::contains);
   }

@@ -120,7 +120,10 @@ public final class TwinStore {
   }
 
   /** Whether a file of the present checkpoint is damaged. A damaged kept copy is given up. */
-  public boolean isDamaged() { if (!files.hasDamage()) { return false; }
+  public boolean isDamaged() {
+    if (!files.hasDamage()) {
+      return false;
+    }
     if (files.hasDamageIn(kept.files())) {
       dropKept();
     }

@@ -90,6 +90,7 @@ final class Checkpoints {
   /** A longer step was held up by a pause or by the disk, which says nothing of the next one. */
   private static final long LONGEST_STEP_MILLIS = 200;
 
+  private static final long MOST_UNSYNCED_BYTES = 1 << 20;
   private static final long CATCH_UP_MILLIS = CHECKPOINT_MILLIS;
   private static final long LONGEST_DELAY_MILLIS = 6 * CHECKPOINT_MILLIS;
 
@@ -119,12 +120,14 @@ final class Checkpoints {
   private long writtenBytes;
 
   private long writtenStateBytes;
+  private long syncedBytes;
   private boolean unsaved;
 
   /** An operator waits for the next checkpoint to begin, or for the one under way to end. */
   private boolean mustBegin;
 
   private boolean mustEnd;
+  private boolean isHurried;
 
   private long dueAt;
   private long putOffUntil = Long.MIN_VALUE;
@@ -177,9 +180,13 @@ final class Checkpoints {
     unsaved = true;
   }
 
-  /** Something waits for the next checkpoint, so it takes no long rest after a costly one. */
+  /**
+   * Something waits for the next checkpoint, so it takes no long rest after a costly one. If it is
+   * large, it also uses the whole of each second.
+   */
   void hurry() {
     touch();
+    isHurried = true;
     if (saving == null && nextTurn(CHECKPOINT_MILLIS) < dueAt) {
       dueAt = nextTurn(CHECKPOINT_MILLIS);
       step.by(dueAt);
@@ -270,6 +277,7 @@ final class Checkpoints {
       saveOne(saving);
     }
     spentMillis += Math.min(now() - start, LONGEST_STEP_MILLIS);
+    syncIfDue(saving.draft);
     boolean impatient =
         writing == null
             && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
@@ -280,9 +288,22 @@ final class Checkpoints {
       rows = null;
       long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
       step.within(
-          mustBegin || mustEnd || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
+          mustBegin
+                  || mustEnd
+                  || (isHurried && syncedBytes > 0)
+                  || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
               ? 1 + (now() - start)
               : 1_000 - intoSecond);
+    }
+  }
+
+  /**
+   * Or the next close's sync, which every lane's answers wait for, would have all this to write.
+   */
+  private void syncIfDue(Blob.Draft draft) {
+    if (draft.bytes() - syncedBytes >= MOST_UNSYNCED_BYTES) {
+      syncedBytes = draft.bytes();
+      host.disk().sync(() -> {});
     }
   }
 
@@ -296,6 +317,7 @@ final class Checkpoints {
       saving = null;
       rows = null;
       mustEnd = false;
+      isHurried = false;
       awaitTurn();
     }
   }
@@ -330,6 +352,7 @@ final class Checkpoints {
     spentMillis = 0;
     writtenBytes = 0;
     writtenStateBytes = 0;
+    syncedBytes = 0;
     mustEnd = mustBegin;
     mustBegin = false;
     List<Deployment> programs = evaluations.all().stream().map(Evaluation::program).toList();
