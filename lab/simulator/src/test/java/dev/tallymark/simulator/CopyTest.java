@@ -177,6 +177,7 @@ class CopyTest {
     fleet.settle();
 
     assertThat(fleet.answers("t1", missing)).containsExactlyInAnyOrder(EARLY, PENDING);
+    assertThat(fleet.tally("t1").disk().files().missedUnharmed()).isEmpty();
   }
 
   @Test

@@ -77,8 +77,8 @@ class OutOfRoomTest {
     fleet.scan("p", "d001", 102, "delivered");
     fleet.world.run(300_000);
 
-    assertThat(meters().waitsForRoom()).isTrue();
     assertThat(fleet.tally("t0").starts()).isOne();
+    assertThat(meters().waitsForRoom()).isTrue();
     assertThat(fleet.answers("t0", stateless)).containsExactly(List.of("p"));
 
     files.setCapacity(Long.MAX_VALUE);
@@ -128,15 +128,19 @@ class OutOfRoomTest {
   @Test
   void aDiskThatSomethingElseHasFilledCostsNotEvenAHoarder() {
     Deployment hoarder = addHoarder("all", "");
-    scan("d000", 1);
+    for (int day = 1; day <= 10; day++) {
+      scan("d000", day * DAY);
+      fleet.close(day * DAY, "d000", "d001");
+    }
+    fleet.settle();
     files.denyRoom(true);
-    fleet.close(1, "d000", "d001");
-    scan("d000", 2);
+    fleet.close(11 * DAY, "d000", "d001");
+    scan("d000", 12 * DAY);
     fleet.world.run(300_000);
     assertThat(meters().waitsForRoom()).isTrue();
 
     files.denyRoom(false);
-    assertAllAnswered(2 * DAY);
+    assertAllAnswered(14 * DAY);
     assertThat(fleet.tally("t0").node().suspended(hoarder)).isEmpty();
   }
 

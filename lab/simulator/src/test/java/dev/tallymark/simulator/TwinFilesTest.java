@@ -136,6 +136,8 @@ class TwinFilesTest {
     IntStream.range(0, 2).forEach(i -> files(twins.get(i)).damage(harmed.get(i), 0));
     fleet.world.run(120_000);
     assertThat(fleet.tally("t0").node().isWhole()).isFalse();
+    assertThat(twins)
+        .allMatch(twin -> TwinStore.hasCheckpoint(fleet.tally(twin).disk().durableView(), SHARD));
 
     IntStream.range(1, 256).forEach(_ -> files("t0").damage(harmed.getFirst(), 0));
     fleet.world.run(60_000);

@@ -2,6 +2,7 @@ package dev.tallymark.tally.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeFiles;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
@@ -71,6 +72,14 @@ class TwinFetchTest {
   }
 
   @Test
+  void itIsWholeOnlyOnceASlowDiskHasSyncedItsFiles() {
+    borrower.disk().files().setMillis(2_000, 2_000);
+    borrower.call(Peer::copy);
+
+    assertCopied();
+  }
+
+  @Test
   void itGivesUpOnALenderThatHasGone() {
     borrower.call(Peer::copy);
     world.runUntil(() -> fetchedBytes > ALL_BYTES / 2, 60_000);
@@ -88,7 +97,8 @@ class TwinFetchTest {
     borrower.powerCut();
     borrower.start();
     assertThat(named)
-        .allMatch(file -> file.matches(borrower.node().store.files().folder().map(file)));
+        .allMatch(
+            file -> borrower.disk().files().isWhole(new FakeFiles.Name(SHARD.folderName(), file)));
   }
 
   private final class Peer implements TwinFetch.Taker {
