@@ -32,6 +32,7 @@ so every operator survived, with its tests and mutants. Sorted runs would have r
   A checksum for a block would cost a random read thousands of bytes. This costs 6.7% of the disk, and a tenth of the samples of `StoreCosts`.
 - **A checkpoint does not end a segment.** Otherwise every program's cursor would grow by a range every few seconds. The open segment is saved in parts that merge as they double.
 - **Under an `offsite` limit, event time does end one.** We first ended it only after a checkpoint. A model-written check on real processes then found keys 7.75 hours old under a limit of four: a backfill had put four hours into one segment.
+  With two depots it still failed, since the second one's old rows came after the first one's young ones. Dropping segments from the middle would break the links, so such an arrangement is copied without them.
 
 ## What each step gained
 

@@ -84,6 +84,7 @@ final class Rewrites {
           store.room() == RowRoom.AMPLE
               ? merge(settled).or(() -> purge(settled, now - limits.purgeMillis())).orElse(null)
               : purge(settled, now).orElse(null);
+      copy = copy == null ? withoutOverdueRows(settled).orElse(null) : copy;
       leastFreeBytes = copy == null ? 0 : store.freeBytes() / 2;
       sources().forEach(source -> restsUntil.put(source, now + RETRY_MILLIS));
     }
@@ -178,6 +179,14 @@ final class Rewrites {
       }
     }
     return Optional.empty();
+  }
+
+  /** Rows leave in the order in which they came, which an offsite limit cannot always wait for. */
+  private Optional<RowCopy> withoutOverdueRows(List<SharedArrangement> settled) {
+    return settled.stream()
+        .filter(one -> one.rows.hasOverdueRows(one.floor))
+        .findFirst()
+        .map(one -> begin(one.supply.values(), List.copyOf(one.readers)));
   }
 
   private static List<ArrangementReader> misfits(SharedArrangement one) {

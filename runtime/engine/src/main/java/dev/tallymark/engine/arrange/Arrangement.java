@@ -177,6 +177,11 @@ public final class Arrangement {
     return expiry.dropOldestBelow(floor);
   }
 
+  /** Whether only a copy of the other rows can rid it of some that an offsite limit forbids. */
+  public boolean hasOverdueRows(long floor) {
+    return expiry.hasOverdueRows(floor);
+  }
+
   /** The segment's rows with later clocks have been moved: see {@link FutureRows}. */
   void keepOnlyThrough(long segmentStart, long clock) {
     expiry.keepOnlyThrough(segmentStart, clock);

@@ -86,6 +86,23 @@ final class RowExpiry {
     return false;
   }
 
+  /** Whether a row two steps below the floor cannot be dropped, since a younger one came first. */
+  boolean hasOverdueRows(long floor) {
+    if (stepMillis.isEmpty()) {
+      return false;
+    }
+    long overdue = Saturating.subtract(floor, 2 * stepMillis.getAsLong());
+    boolean isBlocked = false;
+    for (long at = segments.tail(); at < segments.head(); at = segments.endOf(at)) {
+      Segment segment = segments.at(at);
+      isBlocked |= latestKept.getOrDefault(at, segment.latest()) >= floor;
+      if (isBlocked && segment.earliest() < overdue) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isStepApart(long earlier, long later) {
     return stepMillis.isPresent() && Saturating.add(earlier, stepMillis.getAsLong()) < later;
   }

@@ -253,6 +253,18 @@ class ArrangementTest {
     }
   }
 
+  @Test
+  void underAnOffsiteLimitARowBehindAYoungerOneFallsOverdue() {
+    var rows = new Arrangement(SCHEMA, VISITS, usual);
+    append(rows, "first", "d0", 0L, 1L);
+    append(rows, "young", "d0", 40_000L, 1L);
+    append(rows, "straggler", "d1", 10_000L, 1L);
+
+    assertThat(rows.hasOverdueRows(12_000)).isFalse();
+    assertThat(rows.hasOverdueRows(12_001)).isTrue();
+    assertThat(rows.hasOverdueRows(40_001)).isFalse();
+  }
+
   private void checkGuestsAt(long now, Arrangement rows) {
     while (rows.dropOldestBelow(now - 48_000) || rows.compactSome()) {}
     String stored =
