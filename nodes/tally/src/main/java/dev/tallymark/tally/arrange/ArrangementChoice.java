@@ -32,6 +32,9 @@ final class ArrangementChoice {
    */
   private static final long LONGEST_DETOUR = 8;
 
+  /** Once a stream and key has so many arrangements, any backfill is better than one more. */
+  private static final int MANY = 6;
+
   private final ArrangementStore store;
   private final RowIntake intake;
   private final Gathering gathering;
@@ -65,7 +68,8 @@ final class ArrangementChoice {
         .filter(one -> one.suits(read, filter.equalities()))
         .filter(one -> one.floorFor(filter.equalities()) <= since)
         .filter(one -> !one.mayHaveLostRowsFrom(since))
-        .filter(one -> !behind.contains(one.id) || isWorthWaitingFor(one, since))
+        .filter(
+            one -> !behind.contains(one.id) || kin.size() >= MANY || isWorthWaitingFor(one, since))
         .min(
             Comparator.comparing((SharedArrangement one) -> behind.contains(one.id))
                 .thenComparing(Succession.preferenceFor(filter.equalities())));

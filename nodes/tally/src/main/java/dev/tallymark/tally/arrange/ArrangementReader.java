@@ -6,6 +6,7 @@ import dev.tallymark.engine.arrange.ArrangedInput;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class ArrangementReader {
   final long windowMillis;
   final int windowClass;
   SharedArrangement current;
+
+  /** Its floor when the checkpoint began that is under way. A restart may go back to that. */
+  long savedFloor = Time.FOR_EVER;
 
   /** A broader or newer arrangement, to which the table moves as soon as that has all it needs. */
   @Nullable SharedArrangement successor;
@@ -62,20 +66,24 @@ final class ArrangementReader {
   boolean mayReach(SharedArrangement other) {
     return windowMillis != RetentionLag.UNBOUNDED
         || other.equals(current)
-        || (beginsInTime(other) && !current.mayHaveLostRowsFrom(input.floor()));
+        || (beginsInTime(other) && !current.mayHaveLostRowsFrom(floorForMoving()));
+  }
+
+  long floorForMoving() {
+    return Math.min(savedFloor, input.floor());
   }
 
   /** Whether the other arrangement will have the oldest rows that this table still needs. */
   boolean beginsInTime(SharedArrangement other) {
-    return other.floorFor(equalities) <= input.floor();
+    return other.floorFor(equalities) <= floorForMoving();
   }
 
   /** Whether it will move as soon as its successor has caught up. */
   boolean mayMove() {
     return successor instanceof SharedArrangement next
         && beginsInTime(next)
-        && !current.mayHaveLostRowsFrom(input.floor())
-        && !next.mayHaveLostRowsFrom(input.floor());
+        && !current.mayHaveLostRowsFrom(floorForMoving())
+        && !next.mayHaveLostRowsFrom(floorForMoving());
   }
 
   long bytesReceived() {
@@ -86,11 +94,13 @@ final class ArrangementReader {
    * The successor must be no further back than the present arrangement. Otherwise the engine would
    * hold a cut under which it searches rows that have yet to come.
    */
-  boolean moveIfReady() {
+  boolean moveIfReady(RowIntake intake) {
     if (successor instanceof SharedArrangement next
         && next.hasCaughtUpWith(current)
         && mayMove()
-        && owner.isAtRest()) {
+        && owner.isAtRest()
+// A checkpoint tells the depots what the arrangements had when it began (I8).
+&& (savedFloor == Time.FOR_EVER || intake.isAsFarInEveryLog(next, current))) {
       bytesBefore = bytesReceived() - next.bytesReceived;
       current.readers.remove(this);
       current = next;

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.arrange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementContext;
@@ -113,10 +115,13 @@ final class ArrangementStore {
     one.rows.arrivals().expectThrough(expectedThrough);
   }
 
-  /** Not while a checkpoint is under way, since a program in it may read the arrangement. */
+  /** No program of a checkpoint that is under way may read it. */
   void retire(SharedArrangement arrangement) {
     LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
     live.remove(arrangement.id);
+    if (saving != null) {
+      saving.remove(arrangement);
+    }
     arrangement.rows.close();
     account();
   }
@@ -197,6 +202,11 @@ final class ArrangementStore {
     var floors = new LinkedHashMap<SharedArrangement, Long>();
     live.values().forEach(one -> floors.put(one, one.floor));
     saving = floors;
+  }
+
+  /** A program of the checkpoint that is under way has moved to it. */
+  void addToCheckpoint(SharedArrangement one) {
+    requireNonNull(saving).putIfAbsent(one, one.floor);
   }
 
   /** Every row that has come by now is part of the checkpoint, once its files are synced. */

@@ -28,11 +28,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -88,7 +90,10 @@ public final class Arrangements {
 
   private final TreeMap<Long, List<ArrangementReader>> byProgram = new TreeMap<>();
 
-  /** What each table read when the checkpoint began that is being written, or was restored. */
+  /** Programs that have been removed read these, and may be in the checkpoint that is under way. */
+  private final Set<SharedArrangement> readByRemoved = new HashSet<>();
+
+  /** What each table reads in the checkpoint that is being written, or was restored. */
   private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
   private long fullSince = Long.MAX_VALUE;
@@ -210,6 +215,9 @@ public final class Arrangements {
     for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
       reader.current.readers.remove(reader);
       reader.engine.close();
+      if (store.isSaving() && savedChoices.containsKey(reader.name)) {
+        readByRemoved.add(reader.current);
+      }
       readersChanged = true;
     }
     // The flows are about to be ordered anew, and should not ask for rows that only it needed.
@@ -290,19 +298,22 @@ public final class Arrangements {
     if (readersChanged) {
       chooseSuccessors();
     }
-    // A checkpoint has each program's choice as of its start, and the program as of later.
-    if (!store.isSaving()) {
-      for (ArrangementReader reader : readers().toList()) {
-        mayNarrow |= reader.moveIfReady();
+    for (ArrangementReader reader : readers().toList()) {
+      if (reader.moveIfReady(intake)) {
+        mayNarrow = true;
+        if (store.isSaving() && savedChoices.replace(reader.name, reader.current.id) != null) {
+          store.addToCheckpoint(reader.current);
+        }
       }
-      retireUnread();
-      if (mayNarrow
-          && Succession.narrow(store.all(), rewrites.sources(), host.clock().steadyMillis())) {
-        intake.reorder();
-        chooseSuccessors();
-      }
-      mayNarrow &= rewrites.isUnderWay();
     }
+    retireUnread();
+    var untouchable = new HashSet<>(rewrites.sources());
+    untouchable.addAll(readByRemoved);
+    if (mayNarrow && Succession.narrow(store.all(), untouchable, host.clock().steadyMillis())) {
+      intake.reorder();
+      chooseSuccessors();
+    }
+    mayNarrow &= !untouchable.isEmpty();
     raiseFloors();
     for (SharedArrangement one : store.all()) {
       one.supply.isSuperseded =
@@ -371,6 +382,7 @@ public final class Arrangements {
   public void beginCheckpoint() {
     var choices = new LinkedHashMap<ArrangementReader.Name, Long>();
     readers().forEach(reader -> choices.put(reader.name, reader.current.id));
+    readers().forEach(reader -> reader.savedFloor = reader.input.floor());
     savedChoices = choices;
     store.beginCheckpoint();
   }
@@ -391,14 +403,20 @@ public final class Arrangements {
 
   /** The checkpoint has been written. */
   public void endCheckpoint() {
-    savedChoices = Map.of();
+    forgetCheckpoint();
     store.endCheckpoint();
   }
 
   /** The last checkpoint stands. */
   public void abandonCheckpoint() {
-    savedChoices = Map.of();
+    forgetCheckpoint();
     store.abandonCheckpoint();
+  }
+
+  private void forgetCheckpoint() {
+    savedChoices = Map.of();
+    readByRemoved.clear();
+    readers().forEach(reader -> reader.savedFloor = Time.FOR_EVER);
   }
 
   /** To be called before any engine is made. */
@@ -456,6 +474,7 @@ public final class Arrangements {
     List<SharedArrangement> unread =
         store.all().stream()
             .filter(one -> one.readers.isEmpty() && !rewrites.isFilling(one))
+            .filter(one -> !readByRemoved.contains(one))
             .filter(
                 one ->
                     !one.supply.isCopy
@@ -476,7 +495,7 @@ public final class Arrangements {
       long floor = reader.input.floor();
       needed.merge(reader.current, floor, Math::min);
       if (reader.successor != null) {
-        needed.merge(reader.successor, floor, Math::min);
+        needed.merge(reader.successor, reader.floorForMoving(), Math::min);
       }
     }
     needed.forEach(

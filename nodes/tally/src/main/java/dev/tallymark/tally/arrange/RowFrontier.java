@@ -139,7 +139,11 @@ final class RowFrontier {
     }
   }
 
-  long mostFacts() {
+  boolean isAsFar(long arrangement, long other) {
+return sources.values().stream().noneMatch(source -> source.coverage.of(other).isAfter(source.coverage.of(arrangement)));
+}
+
+long mostFacts() {
     return sources.values().stream()
         .mapToLong(source -> source.coverage.usual().closedFacts())
         .max()

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /** Which arrangements lack the past of which depots, and which of that is worth fetching now. */
 public final class RowHistory {
   /** A successor that has gained nothing for this long is no longer waited for. */
-  private static final long STALL_MILLIS = 5_000;
+  private static final long STALL_MILLIS = 15_000;
 
   /** An arrangement waits for a successor that has up to this many times as far to go. */
   private static final long LONGEST_DETOUR = 8;

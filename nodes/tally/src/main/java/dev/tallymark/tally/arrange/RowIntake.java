@@ -411,7 +411,11 @@ public final class RowIntake {
     reorder();
   }
 
-  void reorder() {
+  boolean isAsFarInEveryLog(SharedArrangement one, SharedArrangement other) {
+return frontier.isAsFar(one.id, other.id);
+}
+
+void reorder() {
     generation++;
   }
 

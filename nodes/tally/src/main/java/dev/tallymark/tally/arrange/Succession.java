@@ -69,7 +69,7 @@ final class Succession {
 
   /**
    * Stops the rows and values that no present or future reader needs (I1), and says whether there
-   * were any. Not while a checkpoint is under way, since a program in it may need them.
+   * were any.
    */
   static boolean narrow(
       Collection<SharedArrangement> all, Set<SharedArrangement> except, long now) {

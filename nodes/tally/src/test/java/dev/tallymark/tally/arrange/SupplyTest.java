@@ -182,6 +182,37 @@ class SupplyTest {
   }
 
   @Test
+  void aLongCheckpointKeepsNoReaderOnAnArrangementThatIsNeverFed() throws IOException {
+    add(", x: 1", 24, 0);
+    arrangements.beginCheckpoint();
+    add(", y: 2", 24, 0);
+    pass(5_000);
+    Arrangements restored = newArrangements();
+
+    restored.restore(new In(arrangements.save()));
+
+    assertThat(arrangements.census().arrangements()).isOne();
+    assertThat(restored.intake().wanted())
+        .extracting(RowOrder.Wanted::id)
+        .containsExactly(ordered().getFirst().id());
+  }
+
+  @Test
+  void aCheckpointKeepsTheRowsOfAProgramThatIsRemovedDuringIt() throws IOException {
+    add(", x: 1", 24, PRESENT);
+    long removed = add(", x: 2", 24, PRESENT);
+    pass(1_000);
+    arrangements.beginCheckpoint();
+
+    arrangements.remove(removed);
+    pass(1_000);
+    assertThat(ordered().getFirst().selection().filters()).hasSize(2);
+    arrangements.abandonCheckpoint();
+    pass(1_000);
+    assertThat(ordered().getFirst().selection().filters()).hasSize(1);
+  }
+
+  @Test
   void aRestoredUnionKnowsWhichRowsItHas() throws IOException {
     add(", x: 1", 24, PRESENT);
     add(", x: 2", 24, PRESENT + 1);
