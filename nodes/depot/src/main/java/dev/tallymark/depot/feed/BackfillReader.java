@@ -183,6 +183,12 @@ final class BackfillReader implements Outlink.Cursor {
       position = nextOfUse();
       long passed = parts.dispatcher().passed();
       end = passed - end > NEAR_ENTRIES ? passed : Math.max(end, history.readThrough());
+      // A twin that is short of room takes a seal's worth at a time, so that must be little.
+      if (position < end && writer.hasSent() && !arrangements.isEmpty()) {
+        sentSinceSeal = true;
+        seal(flow, writer, now);
+        writer.resume(now);
+      }
     }
     sentSinceSeal |= writer.hasSent();
     ended = position >= end;

@@ -26,7 +26,8 @@ final class HistoryJob extends HistoryWorkers.Job {
   /** A twin keeps the depots in step by their closes, so a piece this large ends at the next. */
   private static final int FACTS_A_PIECE = 4_096;
 
-  private static final int MOST_FACTS_A_PIECE = 32_768;
+  private static final int BYTES_A_PIECE = 192 << 10;
+private static final int MOST_FACTS_A_PIECE = 32_768;
 
   /** Beyond this, extracts are left to their readers, who have quotas and wait for their twins. */
   private static final long MAX_OUTPUT_BYTES =
@@ -112,6 +113,7 @@ final class HistoryJob extends HistoryWorkers.Job {
     private Repeats.Reading reading = new Repeats.Reading(from);
     private long pieceFrom = from;
     private long factsBeforePiece;
+private long bytesBeforePiece;
     private long position = from;
     private int nextFact;
     private int matches;
@@ -133,9 +135,9 @@ final class HistoryJob extends HistoryWorkers.Job {
         if (outputBytes > 2 * USUAL_OUTPUT_BYTES || !leftToReaders.isEmpty()) {
           to = position;
         }
-        if (position == to
-            || facts - factsBeforePiece
-                >= (entry instanceof Entry.Close ? FACTS_A_PIECE : MOST_FACTS_A_PIECE)) {
+        long inPiece = facts - factsBeforePiece;
+        boolean isLarge = inPiece >= FACTS_A_PIECE || outputBytes - bytesBeforePiece >= BYTES_A_PIECE;
+        if (position == to || inPiece >= MOST_FACTS_A_PIECE || (isLarge && entry instanceof Entry.Close)) {
           endPiece(fuel);
         }
       } while (position < to && fuel.isLeft());
@@ -202,6 +204,7 @@ final class HistoryJob extends HistoryWorkers.Job {
       }
       pieceFrom = position;
       factsBeforePiece = facts;
+bytesBeforePiece = outputBytes;
     }
   }
 }
