@@ -34,6 +34,9 @@ These are single runs of the benchmark's burst on a crowded machine, with 3.6 to
 - **A wait of one pass was too short on small logs.** The burst took 131 s and a pass about one, so the departures were sent six times as look-backs crept from 23 to 34 hours. The wait now doubles with each backfill that a burst has caused for the same stream.
 - **Programs that need no history did not wait,** so that they are live at once. While the whole stream was backfilling, each then made an arrangement: over 20 of 52. In a burst of more than 100 tables they now wait too.
 - **Suspending one reader of a union frees nothing** until the union is rewritten. So a purge begins at once when the disk is short, and may take half of what is free.
+- **With 60 depots and 100 million facts, a node ordered 85 arrangements and retired 10.** Retirements came at two moments, four minutes apart, and readers could not move while a checkpoint was under way. We infer that one took that long.
+  Readers of an arrangement that gathering had replaced were so never fed. They now move during a checkpoint, if the new arrangement has what they needed when it began. That run was not repeated.
+  In it deploys also came too slowly to count as a crowd, so a stream with six arrangements now gives a table any that is backfilling.
 - An amendment named all the filters of a union whenever it gained a reader. It now names those that come and go.
 
 ## What is left

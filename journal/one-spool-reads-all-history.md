@@ -23,6 +23,7 @@ This deleted the prefetching of rows and of guards, the convoy of flows at the d
 
 ## What went wrong
 The old window also kept a backfill from outrunning the check for room, which runs every 10 ms. Without it two tests overfilled a small disk. While room is short, a pass now takes one message at a time, and checks after each.
+That was not enough: a depot sealed only at the end of its turn, after a whole window of rows. In one test that was nine days, and the twin filled its last room before any row could go. Each piece now has a seal.
 
 ## Figures
 `FeedCost DIR d001 12 missing 0`, under the quick compiler on a crowded machine, three runs of each side by side:

@@ -27,7 +27,7 @@ final class HistoryJob extends HistoryWorkers.Job {
   private static final int FACTS_A_PIECE = 4_096;
 
   private static final int BYTES_A_PIECE = 192 << 10;
-private static final int MOST_FACTS_A_PIECE = 32_768;
+  private static final int MOST_FACTS_A_PIECE = 32_768;
 
   /** Beyond this, extracts are left to their readers, who have quotas and wait for their twins. */
   private static final long MAX_OUTPUT_BYTES =
@@ -113,7 +113,7 @@ private static final int MOST_FACTS_A_PIECE = 32_768;
     private Repeats.Reading reading = new Repeats.Reading(from);
     private long pieceFrom = from;
     private long factsBeforePiece;
-private long bytesBeforePiece;
+    private long bytesBeforePiece;
     private long position = from;
     private int nextFact;
     private int matches;
@@ -136,8 +136,11 @@ private long bytesBeforePiece;
           to = position;
         }
         long inPiece = facts - factsBeforePiece;
-        boolean isLarge = inPiece >= FACTS_A_PIECE || outputBytes - bytesBeforePiece >= BYTES_A_PIECE;
-        if (position == to || inPiece >= MOST_FACTS_A_PIECE || (isLarge && entry instanceof Entry.Close)) {
+        boolean isLarge =
+            inPiece >= FACTS_A_PIECE || outputBytes - bytesBeforePiece >= BYTES_A_PIECE;
+        if (position == to
+            || inPiece >= MOST_FACTS_A_PIECE
+            || (isLarge && entry instanceof Entry.Close)) {
           endPiece(fuel);
         }
       } while (position < to && fuel.isLeft());
@@ -204,7 +207,7 @@ private long bytesBeforePiece;
       }
       pieceFrom = position;
       factsBeforePiece = facts;
-bytesBeforePiece = outputBytes;
+      bytesBeforePiece = outputBytes;
     }
   }
 }

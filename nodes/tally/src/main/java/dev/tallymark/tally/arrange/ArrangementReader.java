@@ -99,8 +99,8 @@ final class ArrangementReader {
         && next.hasCaughtUpWith(current)
         && mayMove()
         && owner.isAtRest()
-// A checkpoint tells the depots what the arrangements had when it began (I8).
-&& (savedFloor == Time.FOR_EVER || intake.isAsFarInEveryLog(next, current))) {
+        // A checkpoint tells the depots what the arrangements had when it began (I8).
+        && (savedFloor == Time.FOR_EVER || intake.isAsFarInEveryLog(next, current))) {
       bytesBefore = bytesReceived() - next.bytesReceived;
       current.readers.remove(this);
       current = next;

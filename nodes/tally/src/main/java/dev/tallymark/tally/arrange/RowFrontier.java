@@ -140,10 +140,11 @@ final class RowFrontier {
   }
 
   boolean isAsFar(long arrangement, long other) {
-return sources.values().stream().noneMatch(source -> source.coverage.of(other).isAfter(source.coverage.of(arrangement)));
-}
+    return sources.values().stream()
+        .noneMatch(source -> source.coverage.of(other).isAfter(source.coverage.of(arrangement)));
+  }
 
-long mostFacts() {
+  long mostFacts() {
     return sources.values().stream()
         .mapToLong(source -> source.coverage.usual().closedFacts())
         .max()

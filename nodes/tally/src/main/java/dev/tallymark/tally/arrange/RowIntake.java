@@ -412,10 +412,10 @@ public final class RowIntake {
   }
 
   boolean isAsFarInEveryLog(SharedArrangement one, SharedArrangement other) {
-return frontier.isAsFar(one.id, other.id);
-}
+    return frontier.isAsFar(one.id, other.id);
+  }
 
-void reorder() {
+  void reorder() {
     generation++;
   }
 
