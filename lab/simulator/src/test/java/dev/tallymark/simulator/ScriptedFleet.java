@@ -375,7 +375,7 @@ final class ScriptedFleet {
     }
   }
 
-  private static String read(String file) {
+  static String read(String file) {
     try {
       return Files.readString(NORTHGATE.resolve(file));
     } catch (IOException e) {
