@@ -98,7 +98,8 @@ class StartIT {
 
   @Test
   void aDepotsOwnCountIsTheSameOnTheShardsAndTheReplySaysWhatLeaves() throws Exception {
-    JsonNode local = put("local?start=" + EVENING, PARCELS).is(201).json();
+    // No other program of its lane has the scans sent.
+    JsonNode local = put("local?priority=background&start=" + EVENING, PARCELS).is(201).json();
     JsonNode moved = put("moved?local_work=shards&start=" + EVENING, PARCELS).is(201).json();
     assertThat(local.get("local_work").asString()).isEqualTo("depots");
     assertThat(local.get("leaves").toString()).doesNotContain("parcel");
