@@ -7,16 +7,16 @@ Models wrote the code and these entries, and the testers and readers that they m
 ## The twenty that matter most
 1. [Needs are symbolic upper bounds, not a matrix of differences](needs-are-symbolic-bounds.md)
 2. [Rewrites never change a need, and forgetting follows the need that is there](rewrites-never-change-a-need.md)
-3. [Placing steps on shards](placing-steps-on-shards.md)
+3. [A twin keeps one engine for each program, and runs them on all cores in short phases](a-twin-runs-its-programs-in-phases.md)
 4. [The look-back is derived from the outputs down, and guarded in the rules](look-back-is-derived-top-down-and-guarded-in-the-rules.md)
 5. [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md)
 6. [Answers and their evidence are kept at every tally node](answers-and-evidence-at-every-node.md)
 7. [A lane is a twin of its own](a-lane-is-a-twin-of-its-own.md)
 8. [Programs search shared arrangements in place, and batch operators only sift](programs-search-arrangements-in-place.md)
-9. [Extracts, guards and the pack](extracts-guards-and-the-pack.md)
+9. [Rows stay in order of arrival, in files, and their keys lie in merged runs](rows-stay-in-order-of-arrival-and-keys-lie-in-runs.md)
 10. [A runaway is known by proportion](a-runaway-is-known-by-proportion.md)
 11. [A close keeps its round between the two members](a-close-keeps-its-round.md)
-12. [Expiry is an entry in the log](expiry-is-an-entry-in-the-log.md)
+12. [A member is replaced on evidence, and the grace after that is short](members-are-replaced-on-evidence.md)
 13. [A copy of a depot's log wins only by ancestry](a-copy-of-the-log-wins-only-by-ancestry.md)
 14. [Versions divide the facts, not the answers](versions-divide-the-facts-not-the-answers.md)
 15. [A change names the state that it means](a-change-names-the-state-that-it-means.md)
@@ -235,3 +235,22 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Versions are judged by the facts of each derivation](versions-are-judged-by-the-facts-of-each-derivation.md)
 - [Versions divide the facts, not the answers](versions-divide-the-facts-not-the-answers.md)
 - [The modules lie in five groups, and the test suites run side by side](the-modules-lie-in-five-groups.md)
+
+## The store in files, all cores, and quick failover
+- [A damaged file ends one twin, which then starts as after a crash](a-damaged-file-ends-one-twin.md)
+- [A change of programs amends each depot's flow, and reopens none](a-deploy-amends-the-flows.md)
+- [A family of programs shares the sift of its loosest member, and constants are found by an index](a-family-shares-the-sift-of-its-loosest-member.md)
+- [A much nearer depot discloses, and the six syncs in a row stay for now](a-much-nearer-depot-discloses.md)
+- [A site that no disk remembers counts as expired until its write-off](a-site-that-no-disk-remembers-counts-as-expired-until-its-write-off.md)
+- [A twin keeps one engine for each program, and runs them on all cores in short phases](a-twin-runs-its-programs-in-phases.md)
+- [A twin's files are its checkpoint and its copy](a-twins-files-are-its-checkpoint-and-its-copy.md)
+- [An old version keeps the waits that the next would pass over](an-old-version-keeps-what-the-next-would-pass-over.md)
+- [Programs that differ in constants share one arrangement, a union of their filters](constants-share-a-union-of-filters.md)
+- [The figures of the single-threaded twin, with its rows on the heap](figures-of-the-single-threaded-twin.md)
+- [A member is replaced on evidence, and the grace after that is short](members-are-replaced-on-evidence.md)
+- [One spool reads a depot's history, and old rows have flows of their own](one-spool-reads-all-history.md)
+- [Plans read the store, unless more would leave the depots](plans-read-the-store-unless-more-would-leave.md)
+- [Rows stay in order of arrival, in files, and their keys lie in merged runs](rows-stay-in-order-of-arrival-and-keys-lie-in-runs.md)
+- [Rows that have no room wait at the depots, and only hoarders are suspended](rows-without-room-wait-at-the-depots.md)
+- [Versions of the catalog share pages, and each page remembers its totals](the-catalog-shares-pages-between-versions.md)
+- [Answers stay on the node's first thread, and a close does each thing once](the-first-thread-keeps-the-answers.md)

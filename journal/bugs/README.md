@@ -194,3 +194,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [M5: heavy programs held up light ones that caught up beside them](m5-heavy-programs-held-up-light-ones.md)
 - [M3: the suspicions about recovery and load](m3-recovery-and-load.md)
 - [M3: the suspicions about a fleet's size and age](m3-node-size.md)
+- [The promise check misread a replacement at a program's start](the-promise-check-misread-a-replacement-at-the-start.md)
+- [A plan that was made again lacked the tables before its start](w28-a-new-plan-lacked-the-tables-before-its-start.md)
+- [What the scripted check found, run by run](what-the-scripted-check-found.md)

@@ -24,7 +24,7 @@ class ModuleOrderTest {
           List.of("proxy", "workbench"),
           List.of("cli"));
 
-  private static final JavaClasses CODE =
+  static final JavaClasses CODE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.tallymark");
