@@ -37,6 +37,7 @@ These are single runs of the benchmark's burst on a crowded machine, with 3.6 to
 - **With 60 depots and 100 million facts, a node ordered 85 arrangements and retired 10.** Retirements came at two moments, four minutes apart, and readers could not move while a checkpoint was under way. We infer that one took that long.
   Readers of an arrangement that gathering had replaced were so never fed. They now move during a checkpoint, if the new arrangement has what they needed when it began. That run was not repeated.
   In it deploys also came too slowly to count as a crowd, so a stream with six arrangements now gives a table any that is backfilling.
+- **A union took the columns of all its filters, which broke I1.** The promise check saw a candidate's column leave with all 907 witnesses. Filters now share a union only if they read the same columns, and add none to a whole arrangement.
 - An amendment named all the filters of a union whenever it gained a reader. It now names those that come and go.
 
 ## What is left

@@ -63,8 +63,8 @@ class UnionOfFiltersTest {
   void aScanThatPassesSeveralFiltersTravelsOnce() {
     Deployment byRoute = add("by_route", "status: \"a\", route: \"r\"", 0);
     Deployment byDepot = add("by_other_route", "status: \"a\", route: \"q\"", 0);
-    Deployment any = add("any", "route: \"r\"", 0);
-    Deployment ofA = ofStatus("a");
+    Deployment any = add("any", "status: s, route: \"r\"", 0);
+    Deployment ofA = add("of_a", "status: \"a\", route: r", 0);
     sent.clear();
 
     fleet.scan("new", "d000", 90 * HOUR, "a");

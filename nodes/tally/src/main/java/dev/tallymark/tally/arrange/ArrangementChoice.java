@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  *
  * <p>A stream and key has one <i>whole</i> arrangement while some table reads all its rows. Tables
  * with constants read that too, if it has their columns and their window. The others share a
- * <i>union</i> of their filters with those whose windows are about as long.
+ * <i>union</i> of their filters with those that read the same columns, and whose windows are about
+ * as long.
  *
  * <p>Once an arrangement is ordered it never gains a column or a row, since the facts behind it may
  * have expired. A table that needs more gets a new one: see {@link Gathering}, {@link Succession}
@@ -141,34 +142,27 @@ final class ArrangementChoice {
     boolean isAlike =
         one.supply.filters().isWhole()
             ? filter.equalities().isEmpty()
-                || (read.windowMillis() <= one.windowMillis && one.floor <= filter.since())
+                || (read.windowMillis() <= one.windowMillis
+                    && one.floor <= filter.since()
+                    && one.supply.hasValuesOf(read.spec()))
             : !filter.equalities().isEmpty()
+                && one.supply.values().equals(unguarded(read.spec()))
                 && WindowClass.of(read.windowMillis()) == WindowClass.of(one.windowMillis);
     return isAlike && one.supply.values().withFlags(read.spec().flags()).isPresent();
   }
 
-  /** With their columns, the other readers can move to it, or be merged with it later. */
+  /**
+   * With their columns, the other readers of the same rows can move to it. No others count (I1).
+   */
   private static ArrangementSpec withColumnsOfOthers(
       ArrangementSpec own,
       ArrangedRead read,
       List<ArrangementSpec> siblings,
       List<SharedArrangement> kin) {
-    List<ArrangedRead> others =
-        kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.input.read()).toList();
-    long wholeWindow =
-        Stream.concat(Stream.of(read), others.stream())
-            .filter(one -> one.spec().guards().isEmpty())
-            .mapToLong(ArrangedRead::windowMillis)
-            .max()
-            .orElse(-1);
-    Stream<ArrangementSpec> companions =
-        read.spec().guards().isEmpty()
-            ? others.stream()
-                .filter(one -> one.windowMillis() <= wholeWindow)
-                .map(ArrangedRead::spec)
-                .sorted(Comparator.comparingInt(spec -> spec.guards().size()))
-            : WindowClass.unionsLike(read.windowMillis(), kin).map(one -> one.supply.values());
-    return Stream.concat(siblings.stream().filter(read.spec()::hasSameRows), companions)
+    Stream<ArrangementSpec> others =
+        kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.input.read().spec());
+    return Stream.concat(siblings.stream(), others)
+        .filter(read.spec()::hasSameRows)
         .reduce(own, ArrangementSpec::withColumnsOf);
   }
 

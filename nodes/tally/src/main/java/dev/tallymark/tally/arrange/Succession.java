@@ -86,15 +86,7 @@ final class Succession {
     for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
       for (SharedArrangement one : kin) {
         List<ArrangementReader> own = requireNonNull(users.get(one));
-        // Unions keep each other's columns, or they could not be merged.
-        Stream<SharedArrangement> alike =
-            one.supply.filters().isWhole()
-                ? Stream.of(one)
-                : WindowClass.unionsLike(one.windowMillis, kin);
-        Stream<ArrangementSpec> tables =
-            alike
-                .flatMap(other -> requireNonNull(users.get(other)).stream())
-                .map(reader -> reader.input.read().spec());
+        Stream<ArrangementSpec> tables = own.stream().map(reader -> reader.input.read().spec());
         if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(own, tables)) {
           one.supply.noteUnread(one.rows.greatestClock(), now);
           any = true;

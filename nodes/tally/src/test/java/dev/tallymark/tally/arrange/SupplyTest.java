@@ -67,7 +67,7 @@ class SupplyTest {
   @Test
   void aBurstOfDeploysIsOrderedAsOneArrangement() throws IOException {
     for (int n = 0; n < 100; n++) {
-      add(n < 50 ? ", x: " + n : ", y: " + n, 24, 50 * HOUR - n);
+      add(n < 50 ? ", y: 0, x: " + n : ", x: 0, y: " + n, 24, 50 * HOUR - n);
       pass(100);
       assertThat(ordered()).isEmpty();
     }
@@ -122,10 +122,9 @@ class SupplyTest {
 
   @Test
   void aRowThatTwoUnionsHaveIsKeptOnceWhenTheyAreMerged() throws IOException {
-    add(", x: 0, y: 0", 24, PRESENT);
-    add(", x: 1", 24, PRESENT);
+    add(", x: 1, y: v", 24, PRESENT);
     send(List.of("both", PRESENT, 1L, 2L), List.of("only x", PRESENT, 1L, 0L));
-    add(", y: 2", 24, PRESENT);
+    add(", x: v, y: 2", 24, PRESENT);
     send(List.of("both", PRESENT, 1L, 2L), List.of("only y", PRESENT, 0L, 2L));
 
     pass(1_000);
@@ -151,7 +150,7 @@ class SupplyTest {
 
   @Test
   void rowsThatNobodyReadsArePurgedWithinAnHour() throws IOException {
-    long broad = add("", 24, PRESENT);
+    long broad = add(", x: v", 24, PRESENT);
     add(", x: 1", 24, PRESENT);
     pass(1_000);
     send(List.of("kept", PRESENT, 1L), List.of("purged", PRESENT, 2L));
@@ -167,7 +166,7 @@ class SupplyTest {
 
   @Test
   void aNarrowReaderThatOutlastsABroadOneDoesNotKeepEveryRowForItsOwnWindow() throws IOException {
-    long broad = add("", 5_000, PRESENT);
+    long broad = add(", x: v", 5_000, PRESENT);
     add(", x: 1", 5_000, PRESENT);
     add("", 1, PRESENT);
     pass(1_000);
@@ -183,9 +182,9 @@ class SupplyTest {
 
   @Test
   void aLongCheckpointKeepsNoReaderOnAnArrangementThatIsNeverFed() throws IOException {
-    add(", x: 1", 24, 0);
+    add("", 24, 0);
     arrangements.beginCheckpoint();
-    add(", y: 2", 24, 0);
+    add(", y: v", 24, 0);
     pass(5_000);
     Arrangements restored = newArrangements();
 
@@ -210,6 +209,20 @@ class SupplyTest {
     arrangements.abandonCheckpoint();
     pass(1_000);
     assertThat(ordered().getFirst().selection().filters()).hasSize(1);
+  }
+
+  @Test
+  void noRowTakesAColumnThatOnlyOtherRowsAreReadFor() throws IOException {
+    add(", x: 1, y: v", 24, 0);
+    add(", x: 2", 24, 0);
+    add("", 24, 0);
+    add(", y: 3", 24, 0);
+    pass(5_000);
+
+    assertThat(ordered())
+        .allMatch(wanted -> wanted.selection().filters().size() == 1)
+        .extracting(wanted -> wanted.spec().columns())
+        .containsExactly(List.of(0, 2, 3, 4), List.of(0, 2, 3), List.of(0, 2), List.of(0, 2, 4));
   }
 
   @Test
