@@ -13,7 +13,7 @@ class ManifestJudge(Judge):
     def run(self):
         calls = [call for call in self.of["manifests"] if call["status"] == 200]
         self.facts = [fact for call in calls for fact in call["facts"]]
-        self.listed = {fact["tag"] for fact in self.of_kind("fragile") if int(fact["remark"][-1]) % 2 == 0}
+        self.listed = {fact["tag"] for fact in self.of_kind("fragile") if int(fact["remark"][-2]) % 2 == 0}
         self.rows()
         needed = self.listed | {fact[column] for fact in self.of_kind("sent") for column in ("tag", "label")} | {fact["label"] for fact in self.of_kind("taken")}
         start = min((call["start"] for call in self.of["manifest deploy"] if call["name"] == "passing"), default=inf)

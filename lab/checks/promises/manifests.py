@@ -8,12 +8,12 @@ from fleet import until
 WAIT_MS = 3000
 KINDS = ("fragile", "sent", "sent", "idle")
 MARKED = ("tag", "label", "remark", "extra")
-# The index of answers cuts a symbol after ten bytes and appends a hash, which could spell the rest of a longer tag.
-MARK = re.compile(rb"MF(?:tag|label|remark|extra)\d{5}")
+# Marks end in a letter, since RocksDB makes keys up for its index: between "…6z" and "…8z" it writes "…7".
+MARK = re.compile(rb"MF(?:tag|label|remark|extra)\d{6}z")
 # The first tests `remark` and the third counts it, which a depot can do alone. Only `passing` reads `extra`.
 PROGRAMS = {
     "listed": """.decl out(tag: symbol)
-                 out(g) :- manifest{tag: g, kind: "fragile", remark: m}, match(".*[02468]", m).""",
+                 out(g) :- manifest{tag: g, kind: "fragile", remark: m}, match(".*[02468]z", m).""",
     "unmatched": f""".decl out(tag: symbol)
                      out(g) :- manifest{{tag: g, at: t, kind: "sent", label: l}}, !{{ manifest{{label: l, kind: "taken", at: u}}, t < u, u <= t + {WAIT_MS} }}.""",
     "counted": """.decl out(depot: symbol, window: time, remarks: number)
@@ -61,7 +61,7 @@ class Manifests:
 
     def fact(self, rng, depot, kind):
         serial = next(self.serials)
-        fact = {"depot": depot, "at": self.run.clock() + 1, "kind": kind, **{column: f"MF{column}{serial:05}" for column in MARKED}}
+        fact = {"depot": depot, "at": self.run.clock() + 1, "kind": kind, **{column: f"MF{column}{serial:06}z" for column in MARKED}}
         if kind == "taken":
             fact["label"] = rng.choice(self.labels[-40:])
         elif kind == "sent":
