@@ -11,7 +11,7 @@ The two tests of this case had been replaced by one whose bystander kept no rows
 
 **2. Rows stayed for up to twice the `offsite` limit (S4).** Under `offsite 4h`, deploy a window of 4 h over 28,800 facts of the last 4 h, and close through 7.75 h.
 All 480 sampled keys were still in a file 30 s later, since a backfill made one segment of them. 17925b77 ends a segment at each step of the limit.
-With two depots, 250 keys still stayed, the oldest for 7.58 h: segments leave in order of arrival, so the second depot's oldest rows wait for the first one's youngest. **Not mended at that commit.**
+With two depots, 250 keys still stayed, the oldest for 7.58 h: segments leave in order of arrival, so the second depot's oldest rows wait for the first one's youngest. Mended: at 3b5428fe the oldest is 3.99 h old.
 
 **3. A witness takes a column that only candidates need (B6, I1).** In the scenario `columns`, `unmatched` outputs the `tag` of "sent" facts, and needs only the `label` of "taken" ones.
 At 2a1faa5d the tags of all 907 "taken" facts crossed the network. At 7b7aafe0 none of 798 had. The likely cause is that a union of filters has the union of their columns. **Not mended at that commit.**
@@ -33,6 +33,7 @@ The promise check ran with `--seconds 70`.
 | 7b7aafe0, 2a1faa5d | a program that fills the disk | the first find, both times |
 | 74c2bd91 twice, 17925b77 | a search of the files under `offsite` | the second find. A removed reader's column stopped coming, and no file outlived the last program. On the build before the store, the search saw no key at all, and so says nothing |
 | fa51dd74 | `versions` 803; the full disk again | held |
+| 3b5428fe | the search under `offsite` again | held |
 
 A throwaway driver compared up to 27 families of programs with SQL. They differed in constants, windows, starts and lanes, and came and went in bursts.
 The facts had hot keys, symbols of up to 60,000 bytes, empty ones, NULs, extreme numbers and future clocks. Nodes were killed, paused and stopped, disks emptied and rolled back, and files flipped, zeroed, overwritten, truncated and deleted.
