@@ -94,6 +94,7 @@ class MutantsTest {
       Optional<String> found = run(system, check, SEEDS);
       if (found.isEmpty() && mutant.checks().contains(check)) {
         missed.add(check);
+        System.err.println("survived: " + mutant.name() + " | " + check);
       }
       if (SURVEY) {
         System.out.println(

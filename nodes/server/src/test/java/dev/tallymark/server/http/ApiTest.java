@@ -423,12 +423,13 @@ class ApiTest {
         new Blueprint(1, 0, 1, 1, OptionalLong.empty(), false, here, here)
             .place(tokens, _ -> 0)
             .founding();
-    fleet.programs().put(PROGRAM.name(), PROGRAM);
+
     return new Genesis(
         new Schema(List.of(FactLinesTest.READING), List.of()),
         Map.of(),
         OptionalLong.empty(),
-        fleet);
+        fleet.with(
+            fleet.version(), new TreeMap<>(Map.of(PROGRAM.name(), PROGRAM)), fleet.revisions()));
   }
 
   private <R> void serve(R role, Function<Supervisor<R>, Routes> api) throws Exception {
