@@ -197,3 +197,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The promise check misread a replacement at a program's start](the-promise-check-misread-a-replacement-at-the-start.md)
 - [A plan that was made again lacked the tables before its start](w28-a-new-plan-lacked-the-tables-before-its-start.md)
 - [What the scripted check found, run by run](what-the-scripted-check-found.md)
+- [Checks from outside found a stalled lane and two leaks in the store of files](checks-from-outside-on-the-store-of-files.md)
