@@ -254,3 +254,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Rows that have no room wait at the depots, and only hoarders are suspended](rows-without-room-wait-at-the-depots.md)
 - [Versions of the catalog share pages, and each page remembers its totals](the-catalog-shares-pages-between-versions.md)
 - [Answers stay on the node's first thread, and a close does each thing once](the-first-thread-keeps-the-answers.md)
+- [The burst of 3,000 programs on the store of files: what limits it now](the-burst-of-3000-programs-on-the-store-of-files.md)
