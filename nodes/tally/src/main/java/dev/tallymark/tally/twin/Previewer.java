@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class Previewer {
   private static final Logger LOG = LoggerFactory.getLogger(Previewer.class);
   private static final long MAX_STATE_BYTES = 32 << 20;
-  private static final long MAX_SENT_BYTES = 4 << 20;
+  private static final long MAX_SENT_BYTES = 1 << 20;
   private static final long BYTES_A_TUPLE = 48;
   private static final long SLICE_FUEL = 20_000;
   private static final int SLICES_PER_STEP = 500;
