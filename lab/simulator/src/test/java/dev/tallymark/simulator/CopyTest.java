@@ -23,9 +23,11 @@ import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -187,17 +189,32 @@ class CopyTest {
       var fleet = new ScriptedFleet(2, 2, 1);
       Deployment missing = oneAnswerAndOnePending(fleet);
       fleet.world.run(phase);
+      var checkpointsByLoan = new HashMap<String, Set<String>>();
       // A piece that was lost is sent again as it was read, so it is the requests that are lost.
       Runnable mend =
           fleet
               .world
               .network()
               .lose(
-                  message ->
-                      noteOnTheTwin(message) instanceof Note.Pull pull && pull.cursor().length > 0);
+                  message -> {
+                    if (!(noteOnTheTwin(message) instanceof Note.Pull pull)
+                        || pull.cursor().length == 0) {
+                      return false;
+                    }
+                    byte[] saved =
+                        TwinStore.holdingsOn(
+                                fleet.tally("t0").disk().durableView(),
+                                new LaneShard(Lane.NORMAL, 0))
+                            .orElseThrow();
+                    checkpointsByLoan
+                        .computeIfAbsent(Arrays.toString(pull.cursor()), _ -> new HashSet<>())
+                        .add(Arrays.toString(saved));
+                    return true;
+                  });
       fleet.wipeAndStart("t1");
       fleet.close(50 * HOUR, "d000", "d001");
       fleet.world.run(5_000);
+      assertThat(checkpointsByLoan.values()).isNotEmpty().allMatch(seen -> seen.size() == 1);
       mend.run();
       fleet.settle();
       fleet.tally("t0").crash();

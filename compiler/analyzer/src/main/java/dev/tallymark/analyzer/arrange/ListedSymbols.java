@@ -98,13 +98,16 @@ public record ListedSymbols(
       List<Literal> body = Steps.asRule(rule).body();
       if (body.isEmpty() && listed instanceof Term.Symbol(String symbol)) {
         written.add(symbol);
-      } else if (body.size() == 1 && body.getFirst() instanceof Atom table) {
-        columnOf(table, listed, schema).ifPresent(columns::add);
+      } else if (body.size() == 1
+          && body.getFirst() instanceof Atom table
+          && columns.size() < MAX_TESTS
+          && columnOf(table, listed, schema).orElse(null) instanceof TableColumn column) {
+        columns.add(column);
+      } else {
+        return Optional.empty();
       }
     }
     return rules.isEmpty()
-            || columns.size() > MAX_TESTS
-            || written.size() + columns.size() < rules.size()
         ? Optional.empty()
         : Optional.of(new ListedSymbols(value, negated, written, columns, isWhole));
   }
