@@ -19,6 +19,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.MemoryFiles;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,7 +33,8 @@ final class ArrangedRig {
                   """
                   .stream scan(parcel: symbol, depot: symbol owner, at: time clock)
                   .stream hold(parcel: symbol, depot: symbol owner, at: time clock)
-                  .stream damage(parcel: symbol, depot: symbol owner, at: time clock)"""))
+                  .stream damage(parcel: symbol, depot: symbol owner, at: time clock)
+                  .stream leg(parcel: symbol, depot: symbol owner, at: time clock, due: time)"""))
           .orElseThrow();
 
   final List<List<Object>> answers = new ArrayList<>();
@@ -48,8 +50,10 @@ final class ArrangedRig {
             .get(1);
     List<ArrangedRead> reads = ArrangedReads.of(SCHEMA, stage);
     var context = new ArrangementContext(new MemoryFiles(), 1, limits);
-    reads.forEach(
-        read -> byStream.put(streamOf(read), new Arrangement(SCHEMA, read.spec(), context)));
+    reads.stream()
+        .sorted(Comparator.comparingInt(read -> read.spec().width()))
+        .forEach(
+            read -> byStream.put(streamOf(read), new Arrangement(SCHEMA, read.spec(), context)));
     var setup = new Engine.Setup(SCHEMA, stage, Map.of(), Time.NEVER);
     var wiring = new ArrangedEngine.Wiring(setup, reads, read -> rowsOf(streamOf(read)));
     Engine inner =
