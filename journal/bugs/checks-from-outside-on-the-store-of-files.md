@@ -70,3 +70,5 @@ The first guess, a cut symbol followed by a hash, was wrong, and its change is u
 | `RestartsTest`, `RunQueueTest`, `KennelTest`, `CatalogTest`, `EstimateTest`, `ArrangementTest`, `KeyWatchesTest`, `TriggerFilterTest`, `TwinFilesTest`, `TwinFetchTest`, `Copies.isWhole`, `--spares=0` | yes |
 
 The mutants were read, and not run. `ArrangementTest` and `TriggerFilterTest` were judged by their tests' names, removed assertions and mutants alone.
+
+**Afterwards.** Only tables with the same columns now share a union. With that change, `columns` with seed 803 had no finding.
