@@ -38,7 +38,7 @@ Both runs were of d5372f09, with TLS and 40 minutes of history: `bench --seed 28
 
 **The first was wasted.** We had ten depot hosts. A site's nodes take the hosts in turn, so an even number of hosts put all 600 owners on five of them, the hub included. Those five stood at 100% of their CPU, and no program was live after 230 s, not even `missing`.
 
-The second had 19 depot hosts, and two for the hub. Measured from outside, the median machine was at 75% of its CPU just after the deploys, and the busiest at 91%. Two minutes later those were 54% and 73%, and the fullest had 59% of its memory.
+The second had 19 depot hosts, and two for the hub. Measured from outside, the median machine was at 75% of its CPU just after the deploys, and the busiest at 91%. After 150 s more those were 54% and 73%, and the fullest had 59% of its memory.
 
 | seconds | programs behind, of about 3,011 |
 | ---: | --- |
