@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -47,9 +48,13 @@ final class Handwriting {
 
   static String rewrite(String source, RandomGenerator random) {
     var names = new HashMap<String, String>();
+    List<String> taken = WORD.matcher(source).results().map(MatchResult::group).toList();
     for (String line : VARIABLES) {
       List<String> spellings = List.of(line.split(" ", -1));
-      names.put(spellings.getFirst(), any(spellings, random));
+      String spelling = any(spellings, random);
+      if (!taken.contains(spelling)) {
+        names.put(spellings.getFirst(), spelling);
+      }
     }
     String prefix = any(PREFIXES, random);
     RELATION

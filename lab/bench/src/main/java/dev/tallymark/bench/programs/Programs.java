@@ -36,7 +36,7 @@ public final class Programs {
     this(profile, List.of());
   }
 
-  /** Of only the shapes with these names, unless none is named. */
+  /** Of only the shapes and sets of shapes with these names, unless none is named. */
   public Programs(Profile profile, List<String> shapes) {
     this(profile, shapes, 0);
   }
@@ -46,14 +46,14 @@ public final class Programs {
    * fleet then matches about as few narrow programs as one of the large fleet would.
    */
   public Programs(Profile profile, List<String> shapes, int depotsNamed) {
+    List<Shape> named = shapes.stream().flatMap(name -> Shape.named(name).stream()).toList();
     deck =
-        Shape.all().stream()
-            .filter(shape -> shapes.isEmpty() || shapes.contains(shape.name()))
+        Stream.concat(
+                Shape.all().stream().filter(shape -> shapes.isEmpty() || named.contains(shape)),
+                named.stream())
+            .distinct()
             .flatMap(shape -> Collections.nCopies(shape.weight(), shape).stream())
             .toList();
-    if (!deck.stream().map(Shape::name).toList().containsAll(shapes)) {
-      throw new IllegalArgumentException("one of " + shapes + " is not a shape");
-    }
     constants = new Constants(new Traffic(profile), depotsNamed);
     random = new SplittableRandom(profile.seed());
     position = random.nextDouble();

@@ -2,6 +2,7 @@ package dev.tallymark.bench.programs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,14 +13,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * A question that analysts ask, with blanks for its constants, written by hand twice: in Datalog
- * and in SQL.
+ * A question that analysts ask, with blanks for its constants, written twice: in Datalog and in
+ * SQL.
  *
  * <p>In a {@code .shapes} file, {@code == NAME WEIGHT [SCOPE]} starts the Datalog and {@code --}
  * the SQL. A blank is {@code ${depot}} and the like (see {@link Constants}), {@code
  * ${quiet:24h|12h}} with the favourite first, or {@code ${least:10..50}}. The query gives the
  * answer's columns and then {@code need}, or for a monotone program {@code sent}, when the last
- * fact that it follows from was due.
+ * fact that it follows from was due. A run does not check the answers of a shape that has no SQL.
  *
  * @param weight how many of about a thousand programs have this shape
  */
@@ -57,10 +58,31 @@ public record Shape(
 
   private static final Pattern FORM =
       Pattern.compile(
-          "^== (\\w+) (\\d+) ?(\\w*)\n(.*?)^--\n(.*?)(?=^== |\\z)",
+          "^== (\\w+) (\\d+) ?(\\w*)\n(.*?)(?:^--\n(.*?))?(?=^== |\\z)",
           Pattern.DOTALL | Pattern.MULTILINE);
 
-  /** Family by family. */
+  /** Sets of shapes beside the benchmark's own, written with no sight of the planner. */
+  public static final List<String> SETS = List.of("practice-narrow", "practice-broad");
+
+  /** The shapes of one of the {@link #SETS}, or else the one shape of this name, in any set. */
+  static List<Shape> named(String name) {
+    List<Shape> found =
+        SETS.contains(name)
+            ? ofSet(name).toList()
+            : Stream.concat(all().stream(), SETS.stream().flatMap(Shape::ofSet))
+                .filter(shape -> shape.name().equals(name))
+                .toList();
+    if (found.isEmpty()) {
+      throw new IllegalArgumentException(name + " is not a shape, nor one of the sets " + SETS);
+    }
+    return found;
+  }
+
+  private static Stream<Shape> ofSet(String set) {
+    return read(set + ".shapes", set.endsWith("-broad") ? Family.SEALED_FLEET : Family.SEALED);
+  }
+
+  /** The benchmark's own, family by family. */
   public static List<Shape> all() {
     return Stream.of(Family.values()).flatMap(Shape::of).toList();
   }
@@ -83,7 +105,7 @@ public record Shape(
                           ? Scope.FLEET
                           : Scope.valueOf(found.group(3).toUpperCase(Locale.ROOT)),
                       found.group(4),
-                      found.group(5)));
+                      requireNonNullElse(found.group(5), "")));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -67,6 +67,9 @@ final class Sample {
 
   /** Whether it may decide any answer of this program. */
   boolean decidesSomeOf(Program program) {
+    if (program.query().isEmpty()) {
+      return false;
+    }
     return oneIn == 1
         || switch (program.shape().scope()) {
           case PARCEL -> true;
@@ -78,6 +81,9 @@ final class Sample {
 
   /** {@code row} has its values with spaces between. */
   boolean decides(Program program, String row) {
+    if (program.query().isEmpty()) {
+      return false;
+    }
     return oneIn == 1
         || switch (program.shape().scope()) {
           case PARCEL ->

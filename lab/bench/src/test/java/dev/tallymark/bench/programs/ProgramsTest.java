@@ -30,6 +30,11 @@ class ProgramsTest {
     assertThat(programs.stream().map(Program::shape)).containsAll(Shape.all());
     assertThat(Programs.missingVariants()).hasSize(20);
     programs.addAll(Programs.missingVariants());
+    for (String set : Shape.SETS) {
+      List<Program> dealt = new Programs(Profile.of(1, 600, 11_112), List.of(set)).take(100);
+      assertThat(dealt.stream().map(Program::shape)).hasSameElementsAs(Shape.named(set));
+      programs.addAll(dealt);
+    }
     for (Program program : programs) {
       var source = new Source(program.name(), program.source());
       assertThatCode(() -> Compiler.compile(schema, source, new Layout.Fleet(2)).orElseThrow())
