@@ -30,7 +30,9 @@ class StoredFleetsIT {
         "3/all-facts",
         "3/expired-facts",
         "4/all-facts",
-        "4/expired-facts"
+        "4/expired-facts",
+        "5/all-facts",
+        "5/expired-facts"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
