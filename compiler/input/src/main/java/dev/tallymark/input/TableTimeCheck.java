@@ -16,6 +16,9 @@ public final class TableTimeCheck {
   private static final long SECOND = 1000;
   private static final long HOUR = 3600 * SECOND;
 
+  /** The year 2100. */
+  private static final long FAR_AHEAD = 4_102_444_800_000L;
+
   private final TimeUnitCheck.Calendar calendar;
   private final LocalDate today;
   private final Map<Field, TimeUnitCheck> columns = new LinkedHashMap<>();
@@ -34,11 +37,21 @@ public final class TableTimeCheck {
   }
 
   void see(long time, Field field, long line) {
+    if (standsForNoTime(time)) {
+      return;
+    }
     TimeUnitCheck column = columns.computeIfAbsent(field, _ -> TimeUnitCheck.ofTableColumn(today));
     column.see(time, field, line, true);
     if (time % (time < HOUR ? SECOND : HOUR) != 0 || time >= TimeUnitCheck.SMALL_BELOW) {
       notAllRound.add(column);
     }
+  }
+
+  /** Tables mark "always" and "never" with numbers that say nothing of the others' unit. */
+  private static boolean standsForNoTime(long time) {
+    return time <= 0
+        || (time >= FAR_AHEAD
+            && (!TimeUnitCheck.isDateInAnotherUnit(time) || Long.toString(time).matches("10+|9+")));
   }
 
   void require() throws BadInput {

@@ -135,6 +135,10 @@ public final class TimeUnitCheck {
     return 10 * plainlySmall >= doubtful ? Calendar.SMALL : ofDepot;
   }
 
+  static boolean isDateInAnotherUnit(long time) {
+    return READINGS.stream().anyMatch(reading -> isOfOurTime(reading.day.applyAsLong(time)));
+  }
+
   private boolean noteDoubt(long time, Field field, long line) {
     for (Reading reading : READINGS) {
       long day = reading.day.applyAsLong(time);
