@@ -32,3 +32,10 @@ A body's tree now counts as a part of it, what has to be kept lies in small piec
 One analyst could also keep every other from counting at a depot, since a second count got 429. Names now take turns (`ApiTest`).
 
 These ended no node: trials and rules with many symbols just under the limit, floods of unknown tokens, of snapshots, of late facts and of blank lines, 40 large deploys at once, and 100 calls of `why` with long values.
+
+## It came back with the workers
+
+Once a twin ran programs on all cores, 60 questions with answers of 15 MB ended both twins again, on a machine of 32 cores. A program is weighed only after a step, and 32 such steps now ran at once.
+The test had answers of 2 MB, which 32 workers could still hold.
+
+A lane now has at most one worker for each 512 MiB of heap, and the test also has longer answers. We did not charge each allocation as it is made: that would put a shared counter in the engine's hottest paths, to gain cores only for nodes whose heap is too small to need them.

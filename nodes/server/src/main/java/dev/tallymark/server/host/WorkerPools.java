@@ -14,7 +14,17 @@ import java.util.concurrent.ForkJoinWorkerThread;
  * end with a node's life.
  */
 final class WorkerPools {
-  private final int cores = Runtime.getRuntime().availableProcessors();
+  /**
+   * A program is weighed after a step, and one step may hold several copies of the longest symbol.
+   * So the heap must have room for that on every worker at once.
+   */
+  private static final long HEAP_BYTES_A_WORKER = 512 << 20;
+
+  private final int cores =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER,
+          1,
+          Runtime.getRuntime().availableProcessors());
   private final Map<Lane, Workers> byLane = new EnumMap<>(Lane.class);
 
   Workers of(Lane lane) {

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that are far longer than what they are made from, at a node with a small heap. */
 class LongRepliesIT {
@@ -121,11 +123,12 @@ class LongRepliesIT {
     }
   }
 
-  @Test
-  void sixtyQuestionsWithLongAnswersEndNoNode() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 8000})
+  void sixtyQuestionsWithLongAnswersEndNoNode(int kilobytes) throws Exception {
     String source =
         ".decl o(s: symbol)\n.output o\no(cat(to_string(n), replace(\"%s\", \"x\", \"%s\"))) :- n = range(0, 3)."
-            .formatted("x".repeat(1000), "y".repeat(2000));
+            .formatted("x".repeat(1000), "y".repeat(kilobytes));
     callAndReadOneByte(60, "POST /v1/ask", source);
     Shell.eventually(
         "a question that is answered",
