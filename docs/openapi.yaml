@@ -398,6 +398,72 @@ paths:
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         '428': {$ref: '#/components/responses/Precondition', description: 'The name has held another program, so deleting or replacing this one takes `If-Match`.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/modules:
+    get:
+      operationId: listModules
+      tags: [programs]
+      summary: 'The modules that programs can import'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'Each with its name, version and author.'
+          content: {application/json: {schema: {type: object, required: [modules], properties: {modules: {type: array, items: {$ref: '#/components/schemas/Module'}}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/modules/{name}:
+    get:
+      operationId: getModule
+      tags: [programs]
+      summary: 'A module, and what imports it'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'Its newest version.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Module'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such module.'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: putModule
+      tags: [programs]
+      summary: 'Store a module, or its next version'
+      description: Takes its author's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: 'Declarations and rules, with no output.'}}}
+      responses:
+        '200':
+          description: 'It has this text now.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Module'}}}
+        '201':
+          description: 'It is new.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Module'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'There is no room.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'See its `diagnostics`.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: removeModule
+      tags: [programs]
+      summary: 'Remove a module that nothing imports'
+      description: Takes its author's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
+      responses:
+        '204':
+          description: 'It is gone.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such module.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'A program or a module imports it.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/statics/{name}:
     get:
       operationId: listTables
@@ -1017,8 +1083,27 @@ components:
         text: {type: string}
         line: {type: integer, format: int64}
         column: {type: integer, format: int64}
+        module: {type: string, description: 'The line is in this module, and there is no start or end.'}
         start: {type: integer, format: int64}
         end: {type: integer, format: int64}
+    Imports:
+      description: 'The version of each module that a program was deployed with.'
+      type: object
+      additionalProperties: {type: integer}
+    Module:
+      type: object
+      required: [name, version, author]
+      properties:
+        name: {type: string}
+        version: {type: integer}
+        author: {type: string}
+        source: {type: string}
+        etag: {type: string}
+        imports: {type: array, items: {type: string}, description: 'The modules that it imports.'}
+        imported_by: {type: array, items: {type: string}, description: 'The modules that import it.'}
+        dependents: {type: array, items: {type: string}, description: 'The programs that import it, also through another module.'}
+        outdated: {type: array, items: {type: string}, description: 'Those of them that have an earlier version.'}
+        diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
     Diagnostic:
       type: object
       required: [severity, message]
@@ -1028,6 +1113,7 @@ components:
         code: {type: string}
         line: {type: integer, format: int64}
         column: {type: integer, format: int64}
+        module: {type: string, description: 'The line is in this module, and there is no start or end.'}
         start: {type: integer, format: int64}
         end: {type: integer, format: int64}
         labels: {type: array, items: {$ref: '#/components/schemas/Label'}}
@@ -1083,6 +1169,7 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
+        imports: {$ref: '#/components/schemas/Imports'}
         etag: {type: string, description: 'For `If-Match`, with its quotes.'}
         suspended: {type: string, description: 'The reason.'}
     Meters:
@@ -1119,6 +1206,7 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
+        imports: {$ref: '#/components/schemas/Imports'}
         etag: {type: string, description: 'For `If-Match`, with its quotes.'}
         suspended: {type: string, description: 'The reason.'}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
@@ -1154,6 +1242,7 @@ components:
         divided_at: {$ref: '#/components/schemas/DividedAt'}
         running: {type: boolean}
         source: {type: string}
+        imports: {$ref: '#/components/schemas/Imports'}
         diff: {type: string, description: 'From the version before, in the unified format.'}
         tables: {type: object, additionalProperties: {type: integer}, description: 'The version of each static relation that it reads, unless that is 1.'}
     Tables:
@@ -1475,6 +1564,7 @@ components:
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
+        imports: {$ref: '#/components/schemas/Imports'}
         suspended: {type: string, description: 'The reason.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
         answers: {type: integer, format: int64}

@@ -137,6 +137,18 @@ class Client:
             if refusal.status != 404:
                 raise
 
+    def put_module(self, name: str, source: str) -> Any:
+        """Stores a module, or its next version. Programs keep the one they have until they are replaced."""
+        return self._call("PUT", _module(name), None, source)
+
+    def module(self, name: str) -> Any:
+        """A module's `source`, `version` and `dependents`."""
+        return self._call("GET", _module(name))
+
+    def modules(self) -> Any:
+        """The `name`, `version` and `author` of each module."""
+        return self._call("GET", "/v1/modules")["modules"]
+
     def ask(self, source, start=None, through=None, since=None):
         """Runs a program once over history. It returns all of its answers, or raises."""
         query = {"start": _millis(start), "through": _millis(through), "since": _millis(since)}
@@ -451,6 +463,10 @@ def _identity(answer):
 
 def _program(name):
     return "/v1/programs/" + urllib.parse.quote(name, safe="")
+
+
+def _module(name: str) -> str:
+    return "/v1/modules/" + urllib.parse.quote(name, safe="")
 
 
 def _millis(moment):

@@ -350,4 +350,18 @@ describe.skipIf(hasTls)("an analyst, with a real fleet", () => {
     await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
     await see("No program runs yet");
   });
+
+  test("saves a module, and imports it", async () => {
+    await click("link", "Write a program");
+    await writeDraft(page, "\n\n\n.decl seen(p: symbol)\nseen(p) :- scan{parcel: p}.");
+    await click("tab", "Modules");
+    await page.getByLabel("Module", { exact: true }).fill("parcels");
+    await click("button", "Save the draft as a module");
+    await click("button", "parcels");
+    await see("It is imported by");
+    await writeDraft(page, ".import parcels .decl o(p: symbol) .output o o(p) :- parcels.seen(p).");
+    await shoot(page, "modules");
+    await click("tab", "Rules");
+    await see("line 5 of parcels");
+  });
 });

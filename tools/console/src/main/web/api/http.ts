@@ -24,12 +24,18 @@ const PROGRAM_CHANGE = /^(programs\/[^/?]+)(\/priority|\/resume|\/versions\/\d+\
  * shows the program passes the `If-Match` of what it shows. Otherwise the present tag is read.
  */
 export async function request(path: string, init: RequestInit): Promise<Response> {
-  const program = (init.method ?? "GET") === "GET" ? undefined : PROGRAM_CHANGE.exec(path)?.[1];
-  if (!program || new Headers(init.headers).has("If-Match")) return send(path, init);
-  const read = await send(`${program}?brief=true`, { signal: init.signal ?? null }, 404);
+  const tagged = (init.method ?? "GET") === "GET" ? undefined : pathOfTag(path);
+  if (!tagged || new Headers(init.headers).has("If-Match")) return send(path, init);
+  const read = await send(tagged, { signal: init.signal ?? null }, 404);
   // A proxy that compresses replies marks their tags as weak.
   const tag = read.headers.get("ETag")?.replace(/^W\//, "");
   return send(path, tag ? { ...init, headers: { ...init.headers, "If-Match": tag } } : init);
+}
+
+function pathOfTag(change: string): string | undefined {
+  if (change.startsWith("modules/")) return change;
+  const program = PROGRAM_CHANGE.exec(change)?.[1];
+  return program && `${program}?brief=true`;
 }
 
 async function send(path: string, init: RequestInit, alsoGood?: number): Promise<Response> {
@@ -56,3 +62,4 @@ export const json = async <T>(path: string, init?: RequestInit): Promise<T> =>
   JSON.parse(await text(path, init));
 
 export const programPath = (name: string) => `programs/${encodeURIComponent(name)}`;
+export const modulePath = (name: string) => `modules/${encodeURIComponent(name)}`;

@@ -1,6 +1,6 @@
 import { keepPreviousData, QueryClient, useQuery } from "@tanstack/react-query";
 import { parseExactly } from "./exact";
-import { json, Problem, programPath, text } from "./http";
+import { json, modulePath, Problem, programPath, text } from "./http";
 import { onSessionChange, signOut } from "./session";
 import type {
   Analysis,
@@ -8,6 +8,8 @@ import type {
   HeldRow,
   Mark,
   Me,
+  Module,
+  ModuleSummary,
   Program,
   ProgramDetail,
   Relation,
@@ -48,6 +50,16 @@ export const useMe = () =>
   });
 
 export const useSchema = () => useQuery({ ...get<Schema>("schema"), staleTime: Infinity });
+
+export const useModules = () =>
+  useQuery({ ...get<{ modules: ModuleSummary[] }>("modules"), select: (reply) => reply.modules });
+
+export const useModule = (name: string) =>
+  useQuery({ ...get<Module>(modulePath(name)), queryKey: ["modules", name] });
+
+/** What a draft means depends on them. */
+export const refreshModules = () =>
+  Promise.all(["modules", "analysis"].map((key) => cache.invalidateQueries({ queryKey: [key] })));
 
 export const useFleet = () =>
   useQuery({ ...get<Fleet>("fleet"), refetchInterval: POLL_MS, staleTime: 1_000 });

@@ -13,6 +13,13 @@ export type Schema = {
   statics: (Relation & { rows: number })[];
   types: Record<string, string>;
 };
+export type ModuleSummary = { name: string; version: number; author: string };
+export type Module = ModuleSummary & {
+  source: string;
+  etag: string;
+  dependents: string[];
+  outdated: string[];
+};
 export type Me = { name: string; role: string };
 
 export type Diagnostic = {
@@ -20,9 +27,10 @@ export type Diagnostic = {
   code: string;
   message: string;
   line?: number;
+  module?: string;
   start?: number;
   end?: number;
-  labels: { text: string; line: number }[];
+  labels: { text: string; line: number; module?: string }[];
   notes: string[];
   help?: string;
 };

@@ -4,7 +4,7 @@ import { useLayoutEffect, useMemo, useRef, useState } from "react";
 import type { Accepted, Schema } from "../api/types";
 import { Badge } from "../ui/Bits";
 import { AT_DEPOTS, type Box, type Graph, graphOf } from "./graph";
-import { COORDINATION } from "./verdicts";
+import { COORDINATION, moduleOf, placeOf } from "./verdicts";
 
 const LEAST_ZOOM = 0.7;
 const SCROLL_BAR = 16;
@@ -125,7 +125,8 @@ function Contents({ box }: { box: Box }) {
           {box.tasks.map(({ relation, line, seals }, i) => (
             <div key={i}>
               <p>
-                <span className="muted">line {line}</span> <code>{relation}</code>
+                <span className="muted">{placeOf(line, moduleOf(relation))}</span>{" "}
+                <code>{relation}</code>
               </p>
               {seals.map((seal) => (
                 <p key={seal} className="seal-line">

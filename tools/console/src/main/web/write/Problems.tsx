@@ -1,6 +1,7 @@
 import { CircleAlert, TriangleAlert } from "lucide-react";
 import type { Diagnostic } from "../api/types";
 import { Prose } from "../ui/States";
+import { placeOf } from "./verdicts";
 
 export function Problems({
   diagnostics,
@@ -20,13 +21,14 @@ export function Problems({
               <Prose text={one.message} />
             </b>{" "}
             <button className="link" onClick={() => onOpen(one)}>
-              line {one.line ?? 1}
+              {placeOf(one.line ?? 1, one.module)}
             </button>
             {one.labels.map(
-              ({ text, line }, i) =>
+              ({ text, line, module }, i) =>
                 text && (
                   <p key={i} className="muted">
-                    {line !== one.line && `Line ${line}: `}
+                    {(line !== one.line || module !== one.module) &&
+                      `At ${placeOf(line, module)}: `}
                     <Prose text={text} />
                   </p>
                 ),

@@ -1,7 +1,7 @@
 import type { Accepted, Relation, Schema } from "../api/types";
 import { some } from "../format";
 import { Badge } from "../ui/Bits";
-import { rulesOf, verdictOf } from "./verdicts";
+import { moduleOf, placeOf, rulesOf, verdictOf } from "./verdicts";
 
 const ROLES = {
   owner: "the depot that holds the fact",
@@ -18,7 +18,8 @@ export function RulesPanel({ analysis }: { analysis: Accepted }) {
         return (
           <article key={i} className="card">
             <h4>
-              <code>{rule.relation}</code> <span className="muted grow">line {rule.line}</span>{" "}
+              <code>{rule.relation}</code>{" "}
+              <span className="muted grow">{placeOf(rule.line, moduleOf(rule.relation))}</span>{" "}
               <Badge tone={waits ? "warn" : "good"}>{waits ? "waits" : "streams"}</Badge>
             </h4>
             <p>It {text}.</p>

@@ -11,6 +11,7 @@ import { AskPanel } from "./AskPanel";
 import { Deploy, type Original } from "./Deploy";
 import { Editor, type EditorHandle } from "./Editor";
 import { examplesFor } from "./examples";
+import { ModulesPanel } from "./ModulesPanel";
 import { Plan } from "./Plan";
 import { Problems } from "./Problems";
 import { RulesPanel, SchemaPanel } from "./Reference";
@@ -20,7 +21,7 @@ const DRAFT = "tallymark.draft";
 const ORIGINAL = "tallymark.original";
 const DISPLACED = "tallymark.displaced";
 const TYPING_MS = 300;
-const TABS = ["Plan", "Rules", "Trial", "Ask", "Schema"] as const;
+const TABS = ["Plan", "Rules", "Trial", "Ask", "Schema", "Modules"] as const;
 
 export default function Write({ from }: { from?: string }) {
   return <Loaded query={useSchema()}>{(schema) => <Desk schema={schema} from={from} />}</Loaded>;
@@ -150,6 +151,9 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
         {tab === "Plan" && (shown ? <Plan analysis={shown} schema={schema} /> : nothing)}
         {tab === "Rules" && (shown ? <RulesPanel analysis={shown} /> : nothing)}
         {tab === "Schema" && <SchemaPanel schema={schema} />}
+        <div className="pane" hidden={tab !== "Modules"}>
+          <ModulesPanel draft={source} onOpen={open} />
+        </div>
         <div className="pane" hidden={tab !== "Ask"}>
           <AskPanel source={source} schema={schema} ready={!!ready} />
         </div>

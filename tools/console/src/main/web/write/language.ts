@@ -1,7 +1,7 @@
 import { HighlightStyle, StreamLanguage, syntaxHighlighting } from "@codemirror/language";
 import { tags } from "@lezer/highlight";
 
-export const DIRECTIVES = ["decl", "output", "state", "type"];
+export const DIRECTIVES = ["decl", "import", "output", "state", "type"];
 export const TYPES = ["symbol", "number", "unsigned", "float", "time"];
 export const AGGREGATES = ["count", "sum", "min", "max", "mean", "median", "percentile"];
 export const FUNCTORS: Record<string, string[]> = {
@@ -53,7 +53,7 @@ export const rules = StreamLanguage.define<{ inComment: boolean }>({
     if (stream.eatSpace()) return null;
     if (stream.match(/^\/\/.*/)) return "comment";
     if (stream.match(/^"(?:[^"\\]|\\.)*"?/)) return "string";
-    if (stream.match(/^\.(?:decl|output|input|state|type|printsize|pragma|plan)\b/))
+    if (stream.match(/^\.(?:decl|import|output|input|state|type|printsize|pragma|plan)\b/))
       return "keyword";
     if (stream.match(/^\d+(?:\.\d+)?\w*/)) return "number";
     if (stream.match(/^(?::-|!(?!=)|@)/)) return "keyword";

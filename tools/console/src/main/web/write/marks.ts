@@ -2,7 +2,7 @@ import { type Diagnostic as Lint, setDiagnostics } from "@codemirror/lint";
 import { StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, WidgetType } from "@codemirror/view";
 import type { Accepted, Analysis, Diagnostic } from "../api/types";
-import { rulesOf, verdictOf } from "./verdicts";
+import { moduleOf, rulesOf, verdictOf } from "./verdicts";
 
 class Verdict extends WidgetType {
   constructor(
@@ -40,7 +40,7 @@ export const ruleMarks = StateField.define<DecorationSet>({
 
 function marksOf(analysis: Accepted, view: EditorView): DecorationSet {
   const marks = new Map<string, ReturnType<Decoration["range"]>>();
-  for (const rule of rulesOf(analysis)) {
+  for (const rule of rulesOf(analysis).filter((one) => !moduleOf(one.relation))) {
     const { text, waits } = verdictOf(rule, analysis);
     const mark = Decoration.widget({ widget: new Verdict(text, waits), block: true, side: -1 });
     marks.set(`${rule.line} ${text}`, mark.range(view.state.doc.line(rule.line).from));

@@ -35,3 +35,9 @@ export function verdictOf(rule: Rule, analysis: Accepted): { waits: boolean; tex
   );
   return { waits: false, text: follows ? "streams, as what it reads becomes final" : "streams" };
 }
+
+/** Only the relations of a module have a dot in their names. */
+export const moduleOf = (relation: string) => /^(\w+)\./.exec(relation)?.[1];
+
+export const placeOf = (line: number, module?: string) =>
+  `line ${line}${module ? ` of ${module}` : ""}`;

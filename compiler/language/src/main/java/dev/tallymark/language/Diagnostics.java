@@ -2,10 +2,11 @@ package dev.tallymark.language;
 
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Span;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Shows diagnostics to people, in the layout of rustc. */
@@ -16,14 +17,24 @@ public final class Diagnostics {
 
   /** Its line and its message. */
   public static String inOneLine(Diagnostic diagnostic) {
-    return "line " + line(diagnostic.labels().getFirst().span()) + ": " + diagnostic.message();
+    return lineInWords(diagnostic.labels().getFirst().span()) + ": " + diagnostic.message();
   }
 
-  /** The line on which the span starts, from 1. */
+  public static String lineInWords(Span span) {
+    return "line " + line(span) + module(span).map(name -> " of the module " + name).orElse("");
+  }
+
+  /** Empty unless the span is in a module that its program imports. */
+  public static Optional<String> module(Span span) {
+    return LinkedText.sectionOf(span).map(LinkedText.Section::module);
+  }
+
+  /** The line on which the span starts, from 1, in its program or module. */
   public static int line(Span span) {
     String text = span.source().text();
     int line = 1;
-    for (int at = text.indexOf('\n');
+    int first = LinkedText.sectionOf(span).map(LinkedText.Section::start).orElse(0);
+    for (int at = text.indexOf('\n', first);
         at >= 0 && at < span.start();
         at = text.indexOf('\n', at + 1)) {
       line++;
@@ -50,14 +61,15 @@ public final class Diagnostics {
     var out = new StringBuilder();
     out.append(diagnostic.severity().name().toLowerCase(Locale.ROOT));
     out.append("[" + diagnostic.code() + "]: " + printable(diagnostic.message()) + "\n");
-    Source source = null;
+    String file = null;
     String shown = "";
     char mark = '^';
     for (Diagnostic.Label label : labels) {
       Span span = label.span();
-      if (!span.source().equals(source)) {
-        source = span.source();
-        out.append(margin + "--> " + source.name() + ":" + line(span) + ":" + column(span) + "\n");
+      String name = module(span).map(module -> module + ".dl").orElse(span.source().name());
+      if (!name.equals(file)) {
+        file = name;
+        out.append(margin + "--> " + file + ":" + line(span) + ":" + column(span) + "\n");
         out.append(margin + " |\n");
         shown = "";
       }

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.language.declare.Declarations;
 import dev.tallymark.language.declare.Directives;
 import dev.tallymark.language.declare.Schemas;
+import dev.tallymark.language.link.Imports;
 import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.rules.Clauses;
 import dev.tallymark.language.syntax.Statement;
@@ -38,7 +39,9 @@ public final class Language {
   public static Result<Program> check(Schema schema, Source source) {
     var findings = new Findings();
     return findings.result(
-        Parser.parse(source, findings).map(tree -> program(schema, tree, findings)));
+        Parser.parse(source, findings)
+            .flatMap(tree -> Imports.check(tree, findings))
+            .map(tree -> program(schema, tree, findings)));
   }
 
   /** The outputs that a program declares, whether or not its rules are accepted. */

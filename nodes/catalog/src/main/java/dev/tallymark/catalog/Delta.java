@@ -9,12 +9,14 @@ import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Membership;
+import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.node.fleet.NameFilter;
 import dev.tallymark.node.fleet.PagedMap;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.RemovedNames;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.RuleModule;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
@@ -54,6 +56,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char TABLE = 'r';
   private static final char FENCE = 'f';
   private static final char REMOVED_NAME = 'u';
+  private static final char MODULE = 'o';
   private static final char STAMP = 'x';
   private static final char USED_NAMES = 'w';
   private static final String SHARDS = "h";
@@ -195,7 +198,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
                 patch(base.revisions().removed().versions(), REMOVED_NAME, In::natural)),
             new ChangeStamps(
                 patch(base.revisions().stamps().stamps(), STAMP, ChangeStamps.Stamp::read),
-                new NameFilter(patch(usedNames(base), USED_NAMES, NameFilter::readBlock)))),
+                new NameFilter(patch(usedNames(base), USED_NAMES, NameFilter::readBlock))),
+            new Modules(patch(base.revisions().modules().byName(), MODULE, RuleModule::read))),
         membership == null ? base.membership() : Membership.read(new In(membership)));
   }
 
@@ -280,6 +284,12 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         after.revisions().stamps().stamps(),
         STAMP,
         ChangeStamps.Stamp::write,
+        items);
+    compare(
+        before.revisions().modules().byName(),
+        after.revisions().modules().byName(),
+        MODULE,
+        RuleModule::write,
         items);
     compare(usedNames(before), usedNames(after), USED_NAMES, NameFilter::writeBlock, items);
     if (!before.shards().equals(after.shards())) {

@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.Precondition;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.RuleModule;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteCloses;
@@ -136,6 +137,11 @@ final class Forms {
       case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
       case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
       case Change.ReleaseTwin c -> out.octet(163).signed(c.shard()).text(c.lost());
+      case Change.PutModule c -> {
+        RuleModule.writeText(c.text(), out.octet(190).text(c.name()));
+        out.text(c.by()).flag(c.admin());
+      }
+      case Change.RemoveModule c -> out.octet(191).text(c.name()).text(c.by()).flag(c.admin());
       case Change.ExtendSchema c -> c.changes().write(out.octet(90));
       case Change.Retain c ->
           out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
@@ -255,6 +261,8 @@ final class Forms {
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));
       case 163 -> new Change.ReleaseTwin((int) in.signed(), in.text());
+      case 190 -> new Change.PutModule(in.text(), RuleModule.readText(in), in.text(), in.flag());
+      case 191 -> new Change.RemoveModule(in.text(), in.text(), in.flag());
       case 90 -> new Change.ExtendSchema(SchemaChanges.read(in));
       case 91 -> new Change.RemoveTally(in.text());
       case 92 -> new Change.AddSpare(in.text(), in.text());

@@ -123,6 +123,8 @@ final class Ledger {
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
         case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
+        case Change.PutModule _, Change.RemoveModule _ ->
+            Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
         case Change.SkipVersions _ -> {
           forgottenThrough = fleet.version();

@@ -34,6 +34,8 @@ record Proposal(long id, long basis, Change change, Rules rules) {
       case Change.PlaceShard place -> Optional.of("shard " + place.shard());
       case Change.SettleShard settle -> Optional.of("shard " + settle.shard());
       case Change.ReleaseTwin release -> Optional.of("shard " + release.shard());
+      case Change.PutModule put -> Optional.of("module " + put.name());
+      case Change.RemoveModule remove -> Optional.of("module " + remove.name());
       case Change.Retain _ -> Optional.of("retention");
       case Change.CapDisclosures cap -> Optional.of("cap on " + cap.scope());
       case Change.RemoveProgram _,

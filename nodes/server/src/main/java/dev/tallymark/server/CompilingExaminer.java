@@ -489,6 +489,9 @@ public final class CompilingExaminer implements Examiner {
 
   private static void place(ObjectNode json, Span span) {
     json.put("line", Diagnostics.line(span)).put("column", Diagnostics.column(span));
-    json.put("start", span.start()).put("end", span.end());
+    Diagnostics.module(span)
+        .ifPresentOrElse(
+            module -> json.put("module", module),
+            () -> json.put("start", span.start()).put("end", span.end()));
   }
 }

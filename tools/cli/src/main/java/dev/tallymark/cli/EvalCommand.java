@@ -1,5 +1,6 @@
 package dev.tallymark.cli;
 
+import dev.tallymark.cli.source.ModuleFiles;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.files.Evaluation;
 import dev.tallymark.engine.files.Notation;
@@ -23,6 +24,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -73,6 +75,8 @@ final class EvalCommand implements Callable<Integer> {
       description = "Where REL.csv is written, or - for standard output. Default: here.")
   private Path answers = Path.of(".");
 
+  @Mixin private ModuleFiles modules = new ModuleFiles();
+
   @Parameters(paramLabel = "P.dl", description = "The program.")
   private Path program;
 
@@ -95,7 +99,10 @@ final class EvalCommand implements Callable<Integer> {
     Source source = read(program);
     Result<Schema> declared =
         schema == null ? Result.of(Schema.EMPTY, List.of()) : Language.schema(read(schema));
-    Result<Evaluation> compiled = declared.then(known -> Evaluation.compile(known, source));
+    Result<Evaluation> compiled =
+        declared.then(
+            known ->
+                modules.link(program, source).then(linked -> Evaluation.compile(known, linked)));
     PrintWriter errors = spec.commandLine().getErr();
     errors.print(Diagnostics.render(compiled.diagnostics()));
     errors.flush();

@@ -1,21 +1,18 @@
 package dev.tallymark.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.explain.ExplanationText;
 import dev.tallymark.cli.remote.FleetEstimate;
+import dev.tallymark.cli.source.ModuleFiles;
 import dev.tallymark.cli.source.Sources;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +45,8 @@ final class ExplainCommand implements Callable<Integer> {
   @Parameters(paramLabel = "PROGRAM", description = "The rules, as a .dl file.")
   private Path program;
 
+  @Mixin private ModuleFiles modules = new ModuleFiles();
+
   @Mixin private FleetEstimate estimate;
 
   @Spec private CommandSpec spec;
@@ -70,7 +69,7 @@ final class ExplainCommand implements Callable<Integer> {
           diagnostic.severity().name().toLowerCase(Locale.ROOT),
           diagnostic.code(),
           diagnostic.message(),
-          span.source().name(),
+          Diagnostics.module(span).map(name -> name + ".dl").orElse(span.source().name()),
           Diagnostics.line(span),
           Diagnostics.column(span),
           diagnostic.notes(),
@@ -81,16 +80,22 @@ final class ExplainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Result<Schema> fleet =
-        schema == null ? Result.of(Schema.EMPTY, List.of()) : read(schema).then(Language::schema);
+        schema == null
+            ? Result.of(Schema.EMPTY, List.of())
+            : Sources.read(schema).then(Language::schema);
     Result<Explanation> result =
-        fleet.then(checked -> read(program).then(source -> Sources.explain(checked, source)));
+        fleet.then(
+            checked ->
+                Sources.read(program)
+                    .then(source -> modules.link(program, source))
+                    .then(source -> Sources.explain(checked, source)));
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter err = spec.commandLine().getErr();
     err.print(Diagnostics.render(result.diagnostics()));
     Optional<JsonNode> cost = Optional.empty();
     if (estimate.isWanted() && result.value().isPresent()) {
       try {
-        cost = Optional.of(estimate.fetch(read(program).orElseThrow().text()));
+        cost = Optional.of(estimate.fetch(Sources.read(program).orElseThrow().text()));
       } catch (IOException e) {
         err.println("error: there is no estimate: " + e.getMessage());
       }
@@ -117,18 +122,5 @@ final class ExplainCommand implements Callable<Integer> {
     ObjectNode document = JsonMapper.shared().valueToTree(explanation);
     cost.ifPresent(found -> document.set("estimate", found));
     return document;
-  }
-
-  private static Result<Source> read(Path file) {
-    try {
-      return Result.of(
-          new Source(file.toString(), new String(Files.readAllBytes(file), UTF_8)), List.of());
-    } catch (IOException e) {
-      String why = Files.exists(file) ? e.getMessage() : "there is no such file";
-      return Result.refused(
-          List.of(
-              Diagnostic.error(
-                  "unreadable-file", "cannot read " + file + ": " + why, Span.NOWHERE, "")));
-    }
   }
 }

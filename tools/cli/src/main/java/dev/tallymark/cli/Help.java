@@ -53,6 +53,7 @@ final class Help {
               List.of(
                   "deploy",
                   "programs",
+                  "module",
                   "ask",
                   "tail",
                   "export",

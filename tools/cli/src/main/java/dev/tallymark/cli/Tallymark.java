@@ -29,6 +29,7 @@ import dev.tallymark.cli.remote.Exit;
 import dev.tallymark.cli.remote.ExportCommand;
 import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
+import dev.tallymark.cli.remote.ModuleCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
 import dev.tallymark.cli.remote.ResidencyCommand;
 import dev.tallymark.cli.remote.SchemaCommand;
@@ -81,6 +82,7 @@ import picocli.CommandLine.Model.CommandSpec;
       IngestCommand.class,
       SchemaCommand.class,
       StaticCommand.class,
+      ModuleCommand.class,
       DepotCommand.class,
       TokenCommand.class,
       ResidencyCommand.class,

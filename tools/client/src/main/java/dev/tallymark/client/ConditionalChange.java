@@ -55,7 +55,7 @@ public final class ConditionalChange {
               "programs/([^/]+)(/priority|/resume|/versions/[^/]+/restore)?",
               "programs/$1?brief=true",
               OnConflict.STOP),
-          new Resource("(statics/[^/]+|retention|clock)", "$1", OnConflict.STOP),
+          new Resource("(statics/[^/]+|modules/[^/]+|retention|clock)", "$1", OnConflict.STOP),
           new Resource("blinding/.+", "blinding", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("shards/.+", "tallies", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("(schema|tallies|depots|tokens)(/.+)?", "$1", OnConflict.GO_ON),

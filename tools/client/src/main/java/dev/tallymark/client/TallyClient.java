@@ -88,6 +88,13 @@ public final class TallyClient {
   }
 
   /**
+   * Stores a module, or its next version. Programs keep the one they have until they are replaced.
+   */
+  public JsonNode putModule(String name, String source) throws IOException, InterruptedException {
+    return nodes.call("PUT", "/v1/modules/" + name, source);
+  }
+
+  /**
    * A program that is not there is no error: an attempt whose reply was lost may have removed it.
    */
   public void remove(String program) throws IOException, InterruptedException {

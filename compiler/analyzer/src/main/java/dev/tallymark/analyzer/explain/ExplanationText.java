@@ -70,8 +70,10 @@ public final class ExplanationText {
 
   private void rule(RuleReport rule) {
     int number = rule.line();
+    int dot = rule.relation().indexOf('.');
+    String file = dot < 0 ? "" : rule.relation().substring(0, dot) + ".dl:";
     for (String source : rule.text().lines().toList()) {
-      out.append("  %d | %s".formatted(number++, source).stripTrailing()).append('\n');
+      out.append("  %s%d | %s".formatted(file, number++, source).stripTrailing()).append('\n');
     }
     if (rule.points().isEmpty()) {
       line(2, "streams: more facts can only add to what it derives");

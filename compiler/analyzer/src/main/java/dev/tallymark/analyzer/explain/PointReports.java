@@ -95,7 +95,7 @@ final class PointReports {
             wait.through().stream()
                 .map(time -> new Buckets(needs).plain(written.apply(time), rule.body()))
                 .toList()),
-        "%s on line %d".formatted(Words.quote(source), Diagnostics.line(source)));
+        Words.quote(source) + " on " + Diagnostics.lineInWords(source));
   }
 
   /** An argument such as {@code t + 1h} has become a variable; this gives the argument back. */

@@ -31,6 +31,7 @@ statement
   | kind=(NUMBER_TYPE | SYMBOL_TYPE) IDENT                                      # oldType
   | kind=(INPUT | OUTPUT | PRINTSIZE) IDENT (',' IDENT)*
     ('(' (option (',' option)*)? ')')?                                          # io
+  | IMPORT IDENT (',' IDENT)*                                                   # imports
   | PRAGMA STRING STRING?                                                       # pragma
   | PLAN order (',' order)*                                                     # plan
   | head (',' head)* ('<=' subsumer=atom)? (':-' body)? '.'                     # clause
@@ -88,6 +89,7 @@ SYMBOL_TYPE : '.symbol_type' {wordEnds()}? ;
 INPUT : '.input' {wordEnds()}? ;
 OUTPUT : '.output' {wordEnds()}? ;
 PRINTSIZE : '.printsize' {wordEnds()}? ;
+IMPORT : '.import' {wordEnds() && _input.LA(1) != '{'}? ;
 PRAGMA : '.pragma' {wordEnds()}? ;
 PLAN : '.plan' {wordEnds()}? ;
 

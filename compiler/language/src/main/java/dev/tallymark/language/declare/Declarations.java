@@ -211,10 +211,12 @@ public final class Declarations {
                   "not declared"),
               name.text(),
               signatures.keySet(),
-              "declare it with `.decl "
-                  + name.text()
-                  + "(...)`"
-                  + (hasSchema ? "" : ", or name the schema that has it with `--schema`")));
+              name.text().contains(".")
+                  ? "its module declares no such relation"
+                  : "declare it with `.decl "
+                      + name.text()
+                      + "(...)`"
+                      + (hasSchema ? "" : ", or name the schema that has it with `--schema`")));
     }
     return Optional.ofNullable(signatures.get(name.text()));
   }

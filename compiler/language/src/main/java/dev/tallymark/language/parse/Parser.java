@@ -24,14 +24,11 @@ public final class Parser {
   private final Findings findings;
   private final CommonTokenStream tokens;
 
-  // The newer streams count code points, and a span counts chars.
-  @SuppressWarnings("deprecation")
   private Parser(Source source, Findings findings) {
     this.findings = findings;
     this.source = source;
-    var lexer = new RulesLexer(new ANTLRInputStream(source.text()));
-    lexer.removeErrorListeners();
-    tokens = new CommonTokenStream(new ListTokenSource(FieldColons.split(lexer)));
+    var named = new ListTokenSource(QualifiedNames.join(tokensOf(source.text())));
+    tokens = new CommonTokenStream(new ListTokenSource(FieldColons.split(named)));
     tokens.fill();
     Extrema.mark(tokens.getTokens());
     ContextualKeywords.mark(tokens.getTokens());
@@ -45,6 +42,23 @@ public final class Parser {
     Optional<Diagnostic> unreadable = unreadable(source);
     unreadable.ifPresent(findings::add);
     return unreadable.isPresent() ? Optional.empty() : new Parser(source, findings).tree();
+  }
+
+  /** The modules that a text imports, whether or not the rest of it can be read. */
+  public static List<String> imports(String text) {
+    return text.contains(".import")
+        ? List.copyOf(QualifiedNames.imported(tokensOf(text)))
+        : List.of();
+  }
+
+  // The newer streams count code points, and a span counts chars.
+  @SuppressWarnings("deprecation")
+  private static List<Token> tokensOf(String text) {
+    var lexer = new RulesLexer(new ANTLRInputStream(text));
+    lexer.removeErrorListeners();
+    var all = new CommonTokenStream(lexer);
+    all.fill();
+    return all.getTokens();
   }
 
   private static Optional<Diagnostic> unreadable(Source source) {

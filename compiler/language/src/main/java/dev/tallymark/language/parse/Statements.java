@@ -53,6 +53,10 @@ final class Statements {
         yield List.of(new Statement.Subtype(places.name(c.IDENT()), new Name(parent, span), span));
       }
       case RulesParser.IoContext c -> io(c);
+      case RulesParser.ImportsContext c ->
+          c.IDENT().stream()
+              .<Statement>map(name -> new Statement.Import(places.name(name), span))
+              .toList();
       case RulesParser.ClauseContext c -> List.of(clause(c));
       default -> List.of(); // .plan and .pragma
     };

@@ -34,6 +34,9 @@ public sealed interface Statement {
   record Io(Directive.Kind kind, Name relation, List<Option> options, Span span)
       implements Statement {}
 
+  /** {@code .import parcels} */
+  record Import(Name module, Span span) implements Statement {}
+
   record Option(Name key, String value) {}
 
   /** A rule, or a fact, whose body is an empty {@link Goal.All}. */

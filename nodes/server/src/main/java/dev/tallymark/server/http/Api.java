@@ -34,6 +34,8 @@ public final class Api {
   private static final String PRIORITY = PROGRAM + "/priority";
   private static final String VERSIONS = PROGRAM + "/versions";
   private static final String STATIC = "/v1/statics/:name";
+  private static final String MODULES = "/v1/modules";
+  private static final String MODULE = MODULES + "/:name";
   private static final String ASK = "/v1/ask";
   private static final String ROWS = PROGRAM + "/rows";
   private static final String WHY = PROGRAM + "/why";
@@ -193,6 +195,11 @@ public final class Api {
     routes.add("POST", ASK, gate.forAnalysts(new AskCall(supervisor, bodies, questions)::post));
     routes.add("POST", WHY, gate.forAnalysts(new WhyCall(supervisor, bodies, questions)::post));
     var drafts = new DraftCalls(genesis, supervisor, bodies);
+    var modules = new ModuleCalls(genesis, supervisor, bodies, drafts);
+    routes.add("GET", MODULES, gate.forAnalysts(modules::list));
+    routes.add("GET", MODULE, gate.forAnalysts(modules::get));
+    routes.add("PUT", MODULE, gate.forAnalysts(modules::put));
+    routes.add("DELETE", MODULE, gate.forAnalysts(modules::delete));
     routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
     routes.add("POST", "/v1/drafts/estimate", gate.forAnalysts(programs::estimate));
     routes.add("POST", "/v1/drafts/trial", gate.forAnalysts(drafts::trial));

@@ -49,15 +49,23 @@ final class AskCall {
         exchange,
         ProgramCalls.MAX_SOURCE_BYTES,
         bytes -> {
-          var source = new Source("question.dl", ProgramCalls.decode(bytes));
+          var written = new Source("question.dl", ProgramCalls.decode(bytes));
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-          threads.start(
+          ModuleCalls.linkQuestion(
               session,
-              steps ->
-                  new Reply(
-                          exchange, steps, start(steps, source, start, through, schemaOf), verbose)
-                      .send(),
-              problem -> fail(exchange, problem));
+              written,
+              schemaOf,
+              source ->
+                  threads.start(
+                      session,
+                      steps ->
+                          new Reply(
+                                  exchange,
+                                  steps,
+                                  start(steps, source, start, through, schemaOf),
+                                  verbose)
+                              .send(),
+                      problem -> fail(exchange, problem)));
           exchange.deadline(
               TimeUnit.MINUTES.toMillis(MAX_MINUTES),
               () ->

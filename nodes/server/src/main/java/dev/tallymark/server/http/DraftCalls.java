@@ -1,16 +1,21 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.CompileGuard;
 import dev.tallymark.server.FairExecutor;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -40,7 +45,7 @@ final class DraftCalls {
             run(
                 exchange,
                 analyses,
-                poll -> new Drafts(genesis).analysis(ProgramCalls.decode(bytes), poll).toString()));
+                (drafts, poll) -> drafts.analysis(ProgramCalls.decode(bytes), poll).toString()));
   }
 
   void trial(Exchange exchange) {
@@ -48,23 +53,53 @@ final class DraftCalls {
         exchange,
         MAX_TRIAL_BYTES,
         bytes ->
-            run(
-                exchange,
-                trials,
-                poll -> new Drafts(genesis).trial(Bodies.parseObject(bytes), poll)));
+            run(exchange, trials, (drafts, poll) -> drafts.trial(Bodies.parseObject(bytes), poll)));
   }
 
-  /** The schema or a table may have just changed at another node. */
-  private void run(Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
-    ProgramCalls.current(new Session<>(exchange, supervisor), () -> start(exchange, thread, json));
+  /**
+   * Does some other work of the compiler's, and goes on with its result on the call's own thread.
+   */
+  <T> void analyze(Exchange exchange, Function<Runnable, T> work, Consumer<T> then) {
+    start(exchange, analyses, work)
+        .onComplete(
+            done ->
+                exchange.later(
+                    () -> {
+                      if (done.cause() instanceof Problem problem) {
+                        throw problem;
+                      }
+                      if (done.failed()) {
+                        throw new IllegalStateException(done.cause());
+                      }
+                      done.result().ifPresent(then);
+                    }));
   }
 
-  private static void start(
-      Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
+  /** The schema, a table or a module may have just changed at another node. */
+  private void run(
+      Exchange exchange, FairExecutor thread, BiFunction<Drafts, Runnable, String> json) {
+    var session = new Session<>(exchange, supervisor);
+    ProgramCalls.current(
+        session,
+        () -> {
+          Modules modules = ModuleCalls.modules(session);
+          exchange.reply(
+              "application/json",
+              start(
+                      exchange,
+                      thread,
+                      poll -> Buffer.buffer(json.apply(new Drafts(genesis, modules), poll) + "\n"))
+                  .map(body -> body.orElseGet(Buffer::buffer)));
+        });
+  }
+
+  /** The result is empty if the caller has left. */
+  private static <T> Future<Optional<T>> start(
+      Exchange exchange, FairExecutor thread, Function<Runnable, T> work) {
     // An editor drops a request as soon as there is a newer text.
     var dropped = new AtomicBoolean();
     exchange.whenFinished(() -> dropped.set(true));
-    Promise<Buffer> reply = Promise.promise();
+    Promise<Optional<T>> result = Promise.promise();
     try {
       thread.execute(
           exchange.bearer().name(),
@@ -72,16 +107,16 @@ final class DraftCalls {
             try {
               var guard = new CompileGuard(dropped::get);
               guard.run();
-              reply.complete(Buffer.buffer(json.apply(guard) + "\n"));
+              result.complete(Optional.of(work.apply(guard)));
             } catch (CancellationException _) {
-              reply.complete(Buffer.buffer());
+              result.complete(Optional.empty());
             } catch (RuntimeException | StackOverflowError | Invariant.Broken failure) {
-              reply.fail(failure);
+              result.fail(failure);
             }
           });
     } catch (RejectedExecutionException _) {
       throw Problem.overloaded();
     }
-    exchange.reply("application/json", reply.future());
+    return result.future();
   }
 }

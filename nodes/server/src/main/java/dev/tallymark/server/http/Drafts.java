@@ -16,6 +16,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
@@ -44,14 +45,16 @@ final class Drafts {
 
   private final Genesis genesis;
   private final Schema schema;
+  private final Modules modules;
 
-  Drafts(Genesis genesis) {
+  Drafts(Genesis genesis, Modules modules) {
+    this.modules = modules;
     this.genesis = genesis.snapshot();
     schema = this.genesis.schema();
   }
 
   ObjectNode analysis(String text, Runnable poll) {
-    var source = new Source("draft.dl", text);
+    Source source = ModuleCalls.link(modules, new Source("draft.dl", text));
     Result<Examiner.Accepted> result =
         CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
             .then(Examiner.Accepted::asNew);
@@ -87,7 +90,8 @@ final class Drafts {
     long since = time(request, "since", Time.NEVER);
     long through = time(request, "through", Time.FOR_EVER);
     List<Trial.Fact> facts = facts(request.path("facts"));
-    var source = new Source("draft.dl", request.get("source").stringValue());
+    Source source =
+        ModuleCalls.link(modules, new Source("draft.dl", request.get("source").stringValue()));
     Plan plan = plan(source, poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
       throw new Problem(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
@@ -211,9 +212,14 @@ final class ProgramCalls {
         exchange,
         given,
         (bytes, startPoint, fresh) -> {
+          Source source =
+              ModuleCalls.linkAs(
+                  name,
+                  new Session<>(exchange, supervisor),
+                  new Source(name + ".dl", decode(bytes)));
           var change =
               new Change.AddProgram(
-                  name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
+                  name, source.text(), Time.NEVER, given.isPresent(), exchange.bearer().name());
           // The same call again must succeed, however full the program has made the fleet.
           Optional<Deployment> known =
               Optional.ofNullable(programs(new Session<>(exchange, supervisor)).get(name));
@@ -223,7 +229,7 @@ final class ProgramCalls {
                   : profile(exchange, priority.orElse(Lane.NORMAL)).appliedForBy(name);
           examine(
               exchange,
-              new Source(name + ".dl", change.source()),
+              source,
               startPoint,
               localWork.or(() -> known.map(program -> program.options().localWork())),
               fleet,
@@ -258,7 +264,8 @@ final class ProgramCalls {
           FleetProfile fleet = profile(exchange, Lane.NORMAL);
           examine(
               exchange,
-              new Source("draft.dl", decode(bytes)),
+              ModuleCalls.link(
+                  new Session<>(exchange, supervisor), new Source("draft.dl", decode(bytes))),
               startPoint,
               localWork,
               fleet,
@@ -488,7 +495,8 @@ final class ProgramCalls {
     findWithUsage(
         session,
         (program, usage) -> {
-          ObjectNode body = summary(session, program).put("source", program.source());
+          ObjectNode body =
+              summary(session, program).setAll(ModuleCalls.sourceAndImports(program.source()));
           // The program may have changed while its meters were read.
           body.put("etag", exchange.response().headers().get(IfMatch.ETAG));
           body.put("quotas", program.quotas()).setAll(UsageJson.of(usage));
@@ -540,7 +548,7 @@ final class ProgramCalls {
         });
   }
 
-  private static void replyDeleted(Exchange exchange) {
+  static void replyDeleted(Exchange exchange) {
     exchange.response().setStatusCode(204);
     exchange.end();
   }
@@ -635,6 +643,7 @@ final class ProgramCalls {
     json.put("author", program.author()).put("priority", program.priority().word());
     json.put("local_work", program.options().localWork().word());
     json.put("version", program.tenure().version());
+    json.set("imports", Json.tree(new LinkedText(program.source()).imports()));
     var tags = new EntityTags(session.ask(machines -> machines.catalog().current()));
     json.put("etag", IfMatch.quoted(tags.of(Resource.program(program.name()))));
     session

@@ -17,6 +17,7 @@ final class ResourceRoutes {
               "/v1/programs/:name/versions/:number/restore" ->
               Resource.program(exchange.path("name"));
           case "/v1/statics/:name" -> Resource.table(exchange.path("name"));
+          case "/v1/modules/:name" -> Resource.module(exchange.path("name"));
           case "/v1/retention" -> Resource.RETENTION;
           case "/v1/schema" -> Resource.SCHEMA;
           case "/v1/blinding", "/v1/blinding/caps", "/v1/blinding/key" -> Resource.BLINDING;

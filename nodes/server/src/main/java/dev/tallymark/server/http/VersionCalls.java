@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.privacy.Guesses;
+import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
@@ -78,8 +79,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
 
   /** The text of an earlier version is read under that version's schema. */
   private void replace(Session<Tally> session, Deployment program, String source) {
-    var named = new Source(program.name() + ".dl", source);
-    examine(session, program, source, programs.examinerFor(session.exchange(), named));
+    Source named = ModuleCalls.link(session, new Source(program.name() + ".dl", source));
+    examine(session, program, named.text(), programs.examinerFor(session.exchange(), named));
   }
 
   /** Going back makes a new version, with the old one's source and schema, and today's tables. */
@@ -250,7 +251,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               .put("from", StartJson.orNull(version.from()))
               .put("through", until == Time.FOR_EVER ? null : StartJson.orNull(until))
               .put("running", running.contains(version.number()))
-              .put("source", version.source())
+              .setAll(ModuleCalls.sourceAndImports(version.source()))
               .put("diff", before.map(old -> diff(old, version)).orElse(""));
       json.set("divided_at", Json.tree(version.dividedAt()));
       ObjectNode tables = json.putObject("tables");
@@ -279,8 +280,8 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
 
   /** In the unified format. It is empty if only the tables differ. */
   private static String diff(ProgramVersion old, ProgramVersion next) {
-    List<String> from = old.source().lines().toList();
-    List<String> to = next.source().lines().toList();
+    List<String> from = LinkedText.withoutHeadings(old.source()).lines().toList();
+    List<String> to = LinkedText.withoutHeadings(next.source()).lines().toList();
     if (from.equals(to)) {
       return "";
     }

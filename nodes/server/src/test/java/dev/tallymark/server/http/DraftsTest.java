@@ -8,6 +8,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.CompileGuard;
@@ -55,7 +56,8 @@ class DraftsTest {
                   List.of(List.of("t0")),
                   new TreeMap<>(),
                   new TreeMap<>(),
-                  Retention.FOR_EVER)));
+                  Retention.FOR_EVER)),
+          Modules.NONE);
 
   @Test
   void anAnalysisSaysWhatEachRelationReads() {

@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.server.Json;
 import java.util.List;
@@ -79,7 +80,7 @@ class TrialOfLaterTableTest {
 
   private static String trial(Genesis genesis, String source, long... times) {
     var scans = LongStream.of(times).mapToObj(at -> Map.of("depot", "d000", "at", at)).toList();
-    return new Drafts(genesis)
+    return new Drafts(genesis, Modules.NONE)
         .trial(Json.tree(Map.of("source", source, "facts", Map.of("scan", scans))), () -> {});
   }
 }

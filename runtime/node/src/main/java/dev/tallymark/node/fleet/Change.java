@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.link.ModuleText;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -240,6 +241,15 @@ public sealed interface Change {
 
   /** Refused unless it is the next revision, so it was compared with the schema in force. */
   record ExtendSchema(SchemaChanges changes) implements Change {}
+
+  /**
+   * Refused if the module is another's, if there is no room, or if it would import itself or a
+   * module that the fleet lacks.
+   */
+  record PutModule(String name, ModuleText text, String by, boolean admin) implements Change {}
+
+  /** Refused if the module is another's, or if a module imports it. */
+  record RemoveModule(String name, String by, boolean admin) implements Change {}
 
   /** For a fleet that was founded without a blinding key. Refused if it has another. */
   record RecordBlindingKey(long fingerprint) implements Change {}

@@ -42,7 +42,8 @@ public record ChangeStamps(SortedMap<String, Stamp> stamps, NameFilter usedNames
   }
 
   Optional<Stamp> of(Resource resource) {
-    return Optional.ofNullable(stamps.get(resource.key()));
+    return Optional.ofNullable(stamps.get(resource.key()))
+        .or(() -> resource.isModule() ? of(Resource.FREE_MODULE_NAMES) : Optional.empty());
   }
 
   /** The fleet that a change has made, with its stamps brought up to date. */
@@ -61,6 +62,9 @@ public record ChangeStamps(SortedMap<String, Stamp> stamps, NameFilter usedNames
             ? asked.precondition().flatMap(precondition -> precondition.callOf(inner))
             : Optional.empty();
     PagedMap<Stamp> next = PagedMap.of(held.stamps);
+    if (inner instanceof Change.RemoveModule remove) {
+      next = next.without(Resource.module(remove.name()).key());
+    }
     for (Resource resource : changed) {
       next = next.with(resource.key(), new Stamp(after.version(), reign, call));
     }

@@ -120,6 +120,16 @@ public final class LostChanges {
     backup.revisions().tables().values().stream()
         .filter(table -> !fleet.revisions().tables().containsKey(table.key()))
         .forEach(table -> differences.add("a table of " + table.relation()));
+    backup
+        .revisions()
+        .modules()
+        .byName()
+        .forEach(
+            (name, module) -> {
+              if (!module.equals(fleet.revisions().modules().byName().get(name))) {
+                differences.add("the module " + name);
+              }
+            });
     backup.blinding().caps().keySet().stream()
         .filter(scope -> !fleet.blinding().caps().containsKey(scope))
         .forEach(scope -> differences.add("the cap on " + scope));

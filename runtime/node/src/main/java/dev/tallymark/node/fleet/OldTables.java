@@ -135,6 +135,7 @@ public final class OldTables {
         Collections.unmodifiableSortedMap(tables),
         revisions.fences(),
         revisions.removed(),
-        revisions.stamps());
+        revisions.stamps(),
+        revisions.modules());
   }
 }

@@ -21,7 +21,11 @@ public record Resource(String key) {
   /** The tokens, and the revocations of certificates. */
   public static final Resource CREDENTIALS = new Resource("credentials");
 
+  /** Stands for all the names that hold no module, so that removed ones leave no stamps. */
+  static final Resource FREE_MODULE_NAMES = new Resource("modules");
+
   private static final String PROGRAM = "program ";
+  private static final String MODULE = "module ";
 
   /** Whatever the name holds, which may be nothing. */
   public static Resource program(String name) {
@@ -30,6 +34,14 @@ public record Resource(String key) {
 
   public static Resource table(String relation) {
     return new Resource("table " + relation);
+  }
+
+  public static Resource module(String name) {
+    return new Resource(MODULE + name);
+  }
+
+  boolean isModule() {
+    return key.startsWith(MODULE);
   }
 
   Optional<String> programName() {
@@ -52,6 +64,8 @@ public record Resource(String key) {
                   programs(after, before).stream(),
                   runs.table().stream().map(table -> table(table.relation())))
               .toList();
+      case Change.PutModule put -> List.of(module(put.name()));
+      case Change.RemoveModule _ -> List.of(FREE_MODULE_NAMES);
       case Change.Retain _ -> List.of(RETENTION);
       case Change.ExtendSchema _ -> List.of(SCHEMA);
       case Change.CapDisclosures _, Change.RecordBlindingKey _ -> List.of(BLINDING);

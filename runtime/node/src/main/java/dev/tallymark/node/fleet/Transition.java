@@ -92,6 +92,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
       case Change.ExtendSchema(SchemaChanges next) -> extendSchema(fleet, next);
+      case Change.PutModule put -> Modules.put(fleet, put);
+      case Change.RemoveModule remove -> Modules.remove(fleet, remove);
       case Change.Retain retain -> retain(fleet, retain);
       case Change.Expire expire -> expire(fleet, expire);
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));

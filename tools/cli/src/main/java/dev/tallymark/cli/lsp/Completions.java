@@ -20,10 +20,13 @@ import org.eclipse.lsp4j.Position;
  */
 final class Completions {
   private static final Pattern DECLARATION =
-      Pattern.compile("\\.(?:decl|state)\\s+(\\w+)\\s*\\(([^()]*)\\)");
+      Pattern.compile("\\.(?:decl|state)\\s+([\\w.]+)\\s*\\(([^()]*)\\)");
 
   /** After {@code scan&#123;}, or after a comma there. */
-  private static final Pattern AT_COLUMN = Pattern.compile("\\b(\\w+)\\{((?:[^{}]*,)?)\\s*\\w*\\z");
+  private static final Pattern AT_COLUMN =
+      Pattern.compile("\\b(\\w+(?:\\.\\w+)?)\\{((?:[^{}]*,)?)\\s*\\w*\\z");
+
+  private static final Pattern AFTER_MODULE = Pattern.compile("\\b([a-zA-Z]\\w*\\.)\\w*\\z");
 
   private static final int LOOK_BACK = 2_000;
 
@@ -53,9 +56,17 @@ final class Completions {
         }
       }
     } else {
-      relations.forEach(
-          (name, relation) ->
-              items.add(item(name, CompletionItemKind.Struct, relation.toString(), name)));
+      Matcher typed =
+          AFTER_MODULE
+              .matcher(draft.source().text())
+              .region(Math.max(0, offset - LOOK_BACK), offset);
+      String module = typed.find() ? typed.group(1) : "";
+      for (Signature one : relations.values()) {
+        if (one.name.startsWith(module)) {
+          String rest = one.name.substring(module.length());
+          items.add(item(rest, CompletionItemKind.Struct, one.toString(), rest));
+        }
+      }
     }
     return items;
   }
@@ -72,7 +83,7 @@ final class Completions {
                         relation.name(),
                         relation.columns().stream().map(Completions::declared).toList())));
     DECLARATION
-        .matcher(draft.source().text())
+        .matcher(draft.linked().value().orElse(draft.source()).text())
         .results()
         .forEach(
             found ->

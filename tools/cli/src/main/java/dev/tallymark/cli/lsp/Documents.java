@@ -1,5 +1,6 @@
 package dev.tallymark.cli.lsp;
 
+import dev.tallymark.cli.source.ModuleFiles;
 import dev.tallymark.cli.source.Sources;
 import dev.tallymark.language.core.Source;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class Documents implements TextDocumentService {
   private record Text(int version, String text) {}
 
   private final Optional<Path> givenSchema;
+  private final ModuleFiles modules;
   private final Map<String, Text> open = new ConcurrentHashMap<>();
   private final Set<String> due = ConcurrentHashMap.newKeySet();
   private final Executor compiler =
@@ -45,7 +47,8 @@ final class Documents implements TextDocumentService {
           Thread.ofPlatform().daemon().stackSize(STACK_BYTES).factory());
   private volatile Consumer<PublishDiagnosticsParams> publish = _ -> {};
 
-  Documents(Optional<Path> schema) {
+  Documents(Optional<Path> schema, ModuleFiles modules) {
+    this.modules = modules;
     givenSchema = schema.map(file -> file.toAbsolutePath().normalize());
   }
 
@@ -135,9 +138,10 @@ final class Documents implements TextDocumentService {
 
   private Draft draft(String uri, String text) {
     var source = new Source(uri, text);
-    return isSchema(uri)
-        ? new Draft(source, Optional.of(source))
-        : new Draft(source, schemaOf(uri).flatMap(this::read));
+    return new Draft(
+        source,
+        modules.link(path(uri).orElse(Path.of("untitled")), source),
+        isSchema(uri) ? Optional.of(source) : schemaOf(uri).flatMap(this::read));
   }
 
   private boolean isSchema(String uri) {

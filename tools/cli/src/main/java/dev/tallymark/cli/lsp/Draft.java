@@ -15,9 +15,10 @@ import org.eclipse.lsp4j.Position;
 import org.eclipse.lsp4j.Range;
 
 /**
- * One version of a file, with its schema. A source's name is its URI; a schema's schema is itself.
+ * One version of a file, with its modules and its schema. A source's name is its URI; a schema's
+ * schema is itself.
  */
-record Draft(Source source, Optional<Source> schemaSource) {
+record Draft(Source source, Result<Source> linked, Optional<Source> schemaSource) {
   Result<Schema> schema() {
     return schemaSource.map(Language::schema).orElse(Result.of(Schema.EMPTY, List.of()));
   }
@@ -27,7 +28,7 @@ record Draft(Source source, Optional<Source> schemaSource) {
     try {
       return schemaSource.equals(Optional.of(source))
           ? Result.refused(schema().diagnostics())
-          : schema().then(known -> Sources.explain(known, source));
+          : schema().then(known -> linked.then(whole -> Sources.explain(known, whole)));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       return Result.refused(
           List.of(

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.lsp;
 
+import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.core.Diagnostic.Label;
 import dev.tallymark.language.core.Diagnostic.Severity;
 import dev.tallymark.language.core.Span;
@@ -19,9 +20,14 @@ final class Findings {
     var findings = new ArrayList<Diagnostic>();
     for (var found : draft.explain().diagnostics()) {
       Label first = found.labels().getFirst();
-      boolean here = first.span().source().equals(draft.source());
+      boolean here =
+          first.span().source().name().equals(draft.source().name()) && !isInAModule(first);
       boolean inSchema = !here && draft.schemaSource().equals(Optional.of(first.span().source()));
-      var message = new StringBuilder((inSchema ? "in the schema: " : "") + found.message());
+      String prefix =
+          inSchema
+              ? "in the schema: "
+              : isInAModule(first) ? Diagnostics.lineInWords(first.span()) + ": " : "";
+      var message = new StringBuilder(prefix + found.message());
       message.append(first.text().isEmpty() ? "" : "\n" + first.text());
       found.notes().forEach(note -> message.append("\nnote: " + note));
       found.help().ifPresent(help -> message.append("\nhelp: " + help));
@@ -40,7 +46,7 @@ final class Findings {
       finding.setRelatedInformation(
           found.labels().stream()
               .skip(here ? 1 : 0)
-              .filter(label -> !label.span().equals(Span.NOWHERE))
+              .filter(label -> !label.span().equals(Span.NOWHERE) && !isInAModule(label))
               .map(
                   label ->
                       new DiagnosticRelatedInformation(
@@ -50,5 +56,9 @@ final class Findings {
       findings.add(finding);
     }
     return findings;
+  }
+
+  private static boolean isInAModule(Label label) {
+    return Diagnostics.module(label.span()).isPresent();
   }
 }

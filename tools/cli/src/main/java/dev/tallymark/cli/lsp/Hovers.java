@@ -22,7 +22,7 @@ final class Hovers {
   static Optional<Hover> at(Draft draft, Position position) {
     int offset = draft.offset(position);
     var parts = new ArrayList<String>();
-    Pattern.compile("\\w+")
+    Pattern.compile("\\w+(?:\\.\\w+)?")
         .matcher(draft.source().text())
         .results()
         .filter(word -> word.start() <= offset && offset <= word.end())
@@ -59,7 +59,7 @@ final class Hovers {
     int line = Diagnostics.line(rules.getLast());
     long before = rules.stream().filter(span -> Diagnostics.line(span) == line).count() - 1;
     return explanation.rules().stream()
-        .filter(rule -> rule.line() == line)
+        .filter(rule -> rule.line() == line && !rule.relation().contains("."))
         .skip(before)
         .findFirst();
   }

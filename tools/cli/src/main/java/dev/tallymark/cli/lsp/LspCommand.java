@@ -1,10 +1,12 @@
 package dev.tallymark.cli.lsp;
 
+import dev.tallymark.cli.source.ModuleFiles;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tallymark lsp}. */
@@ -20,11 +22,13 @@ public final class LspCommand implements Callable<Integer> {
       description = "Default: the nearest schema.dl in or above each program's directory.")
   private @Nullable Path schema;
 
+  @Mixin private ModuleFiles modules = new ModuleFiles();
+
   @Option(names = "--stdio", hidden = true, description = "Editors add this.")
   private boolean stdio;
 
   @Override
   public Integer call() {
-    return new Server(Optional.ofNullable(schema)).serve(System.in, System.out);
+    return new Server(Optional.ofNullable(schema), modules).serve(System.in, System.out);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.lsp;
 
+import dev.tallymark.cli.source.ModuleFiles;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -27,8 +28,8 @@ final class Server implements LanguageServer, WorkspaceService {
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
   private volatile boolean shutDown;
 
-  Server(Optional<Path> schema) {
-    documents = new Documents(schema);
+  Server(Optional<Path> schema, ModuleFiles modules) {
+    documents = new Documents(schema, modules);
   }
 
   /** Returns the exit code, once the editor says so or goes away. */

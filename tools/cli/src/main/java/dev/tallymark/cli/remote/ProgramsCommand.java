@@ -93,6 +93,9 @@ public final class ProgramsCommand extends Family {
                   table.row(
                       "stopped on",
                       twin.path("node").asString() + ": " + twin.path("reason").asString()));
+      program
+          .path("imports")
+          .forEachEntry((module, version) -> table.row("imports", module + ", version " + version));
       DeployCommand.reads(program).forEach(stream -> table.row("reads", stream));
       DeployCommand.outputs(program).forEach(output -> table.row("output", output));
       program

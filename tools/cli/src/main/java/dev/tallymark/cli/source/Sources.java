@@ -1,17 +1,22 @@
 package dev.tallymark.cli.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.server.StartupCost;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +37,19 @@ public final class Sources {
         .map(directory -> directory.resolve(SCHEMA_FILE))
         .filter(Files::isRegularFile)
         .findFirst();
+  }
+
+  public static Result<Source> read(Path file) {
+    try {
+      return Result.of(
+          new Source(file.toString(), new String(Files.readAllBytes(file), UTF_8)), List.of());
+    } catch (IOException e) {
+      String why = Files.exists(file) ? e.getMessage() : "there is no such file";
+      return Result.refused(
+          List.of(
+              Diagnostic.error(
+                  "unreadable-file", "cannot read " + file + ": " + why, Span.NOWHERE, "")));
+    }
   }
 
   /** A program that reads files is for {@code eval}, so it is explained as that would run it. */

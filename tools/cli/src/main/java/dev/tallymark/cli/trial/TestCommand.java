@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.cli.remote.Exit;
 import dev.tallymark.cli.remote.Failure;
+import dev.tallymark.cli.source.ModuleFiles;
 import dev.tallymark.cli.source.Sources;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
@@ -25,6 +26,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -69,6 +71,8 @@ public final class TestCommand implements Callable<Integer> {
       paramLabel = "TEXT",
       description = "Runs the tests whose names have this text.")
   private String only = "";
+
+  @Mixin private ModuleFiles modules = new ModuleFiles();
 
   @Option(names = "--json", description = "Prints JSON, for scripts.")
   private boolean json;
@@ -131,7 +135,7 @@ public final class TestCommand implements Callable<Integer> {
                     .program()
                     .orElse(String.valueOf(file.getFileName()).replaceFirst("(\\.test)?$", ".dl")))
             .normalize();
-    Source source = read(program);
+    Source source = accepted(modules.link(program, read(program)));
     Path declared =
         Optional.ofNullable(schema)
             .or(() -> tests.schema().map(file::resolveSibling))
@@ -152,10 +156,7 @@ public final class TestCommand implements Callable<Integer> {
                                     Compiler.compile(known, source, new Layout.OneProcess())
                                         .orElseThrow(),
                                     List.of())));
-    Plan plan =
-        compiled
-            .value()
-            .orElseThrow(() -> new Failure(Exit.NO, Diagnostics.render(compiled.diagnostics())));
+    Plan plan = accepted(compiled);
     say(file.toString());
     for (TestFile.Case test : tests.cases(plan)) {
       if (test.name().contains(only)) {
@@ -218,6 +219,12 @@ public final class TestCommand implements Callable<Integer> {
     } catch (UncheckedIOException e) {
       throw Failure.ofFile(path, requireNonNull(e.getCause()));
     }
+  }
+
+  private static <T> T accepted(Result<T> result) {
+    return result
+        .value()
+        .orElseThrow(() -> new Failure(Exit.NO, Diagnostics.render(result.diagnostics())));
   }
 
   private static Source read(Path file) {

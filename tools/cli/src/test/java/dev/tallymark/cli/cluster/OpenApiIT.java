@@ -121,6 +121,10 @@ class OpenApiIT {
     api.call(tally, "GET", "/v1/programs/other/versions", "", 200);
     api.call(tally, "PUT", "/v1/statics/region", "d000\tnorth\n", 200);
     api.call(tally, "GET", "/v1/statics/region", "", 200);
+    api.call(tally, "PUT", "/v1/modules/numbers", ".decl n(x: number) n(1).", 201);
+    api.call(tally, "GET", "/v1/modules", "", 200);
+    api.call(tally, "GET", "/v1/modules/numbers", "", 200);
+    api.call(tally, "DELETE", "/v1/modules/numbers", "", 204);
     api.call(tally, "GET", "/v1/fleet/programs", "", 200);
     api.call(tally, "DELETE", "/v1/programs/other", "", 204);
     api.call(tally, "GET", "/v1/programs/other", "", 404);

@@ -35,6 +35,11 @@ public record Reply(HttpResponse<String> response) {
     return this;
   }
 
+  /** It has these members, and perhaps others. */
+  public void includes(String json) {
+    assertThat(json().properties()).containsAll(Json.MAPPER.readTree(json).properties());
+  }
+
   public void has(String json) {
     assertThat(is(200).json()).isEqualTo(Json.MAPPER.readTree(json));
   }

@@ -75,6 +75,14 @@ class LspIT {
       assertThat(editor.at("completion", file, 6, 20).findValuesAsString("label"))
           .contains("scan", "region", "missing");
 
+      Files.writeString(file.resolveSibling("parcels.dl"), ".decl valid(id: symbol, at: time)");
+      editor.change(file, ".import parcels\no(p) :- parcels.valid{");
+      assertThat(editor.diagnostics(file)).isNotEmpty();
+      assertThat(editor.at("completion", file, 1, 16).findValuesAsString("label"))
+          .containsExactly("valid");
+      assertThat(editor.at("completion", file, 1, 99).findValuesAsString("label"))
+          .containsExactly("id", "at");
+
       editor.change(file, good);
       assertThat(editor.diagnostics(file)).isEmpty();
       editor.open(schema, Files.readString(schema).replace("status: symbol", "state: symbol"));

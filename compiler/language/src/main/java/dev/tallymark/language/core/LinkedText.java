@@ -1,0 +1,67 @@
+package dev.tallymark.language.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A program's own text, followed by a section for each module that it imports. This is what is
+ * compiled and stored, so whatever keeps a program's source also keeps its imports. See
+ * journal/a-program-keeps-a-copy-of-its-modules.md.
+ */
+public record LinkedText(String text) {
+  private static final String MARK = "\n//\0module ";
+  private static final Pattern HEADING = Pattern.compile(MARK + "(\\w+) (\\d{1,9})\n");
+
+  /** The module's text begins at {@code start}, after a heading that begins at {@code heading}. */
+  public record Section(String module, int version, int heading, int start) {}
+
+  /** What an author wrote. A comment in it that looks like a heading becomes an ordinary one. */
+  public static String withoutHeadings(String written) {
+    return written.replace(MARK, MARK.replace('\0', ' '));
+  }
+
+  public static String section(String module, int version, String qualifiedText) {
+    return MARK + module + " " + version + withoutHeadings("\n" + qualifiedText);
+  }
+
+  /** Up to the first section. */
+  public String ownText() {
+    List<Section> all = sections();
+    return all.isEmpty() ? text : text.substring(0, all.getFirst().heading);
+  }
+
+  /** The version of each module, also of those that only other modules import. */
+  public SortedMap<String, Integer> imports() {
+    var versions = new TreeMap<String, Integer>();
+    sections().forEach(section -> versions.put(section.module, section.version));
+    return versions;
+  }
+
+  /** Empty if the span is in the program's own text. */
+  public static Optional<Section> sectionOf(Span span) {
+    return new LinkedText(span.source().text())
+        .sectionsBefore(span.start()).reversed().stream().findFirst();
+  }
+
+  public List<Section> sections() {
+    return sectionsBefore(text.length());
+  }
+
+  private List<Section> sectionsBefore(int end) {
+    var found = new ArrayList<Section>();
+    for (int at = text.indexOf('\0', 0, end); at >= 0; at = text.indexOf('\0', at + 1, end)) {
+      Matcher heading = HEADING.matcher(text).region(Math.max(0, at - MARK.indexOf('\0')), end);
+      if (heading.lookingAt()) {
+        int version = Integer.parseInt(heading.group(2));
+        found.add(new Section(heading.group(1), version, heading.start(), heading.end()));
+      }
+      CompileBudget.spend(1);
+    }
+    return found;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tallymark.language.link;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.syntax.Name;
+import dev.tallymark.language.syntax.Statement;
+import dev.tallymark.language.syntax.Tree;
+import dev.tallymark.language.text.Findings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks the borders between a program and its modules. What is left is one ordinary program. */
+public final class Imports {
+  /** Stands for the program's own text among the names of modules. */
+  private static final String PROGRAM = "";
+
+  private final Findings findings;
+  private final TreeMap<Integer, String> moduleFromOffset = new TreeMap<>(Map.of(0, PROGRAM));
+  private final Map<String, Map<String, Name>> importsOf = new HashMap<>();
+  private final Set<String> namesOfProgram = new HashSet<>();
+
+  private Imports(Tree tree, Findings findings) {
+    this.findings = findings;
+    for (LinkedText.Section section : new LinkedText(tree.source().text()).sections()) {
+      moduleFromOffset.put(section.start(), section.module());
+    }
+    moduleFromOffset.values().forEach(module -> importsOf.put(module, new LinkedHashMap<>()));
+    tree.statements().stream()
+        .filter(one -> moduleOf(one).equals(PROGRAM))
+        .flatMap(OwnNames::declaredBy)
+        .forEach(name -> namesOfProgram.add(name.text()));
+    for (Statement.Import one : tree.all(Statement.Import.class)) {
+      importsOf(moduleOf(one)).putIfAbsent(one.module().text(), one.module());
+    }
+  }
+
+  /** Empty after an error, since each use of a missing module would be another. */
+  public static Optional<Tree> check(Tree tree, Findings findings) {
+    return findings.attempt(
+        () -> {
+          var imports = new Imports(tree, findings);
+          imports.follow(PROGRAM, new ArrayList<>(), new HashSet<>());
+          tree.statements().forEach(imports::check);
+          return tree;
+        });
+  }
+
+  private void follow(String module, List<String> path, Set<String> seen) {
+    path.add(module);
+    for (Name next : importsOf(module).values()) {
+      if (!importsOf.containsKey(next.text())) {
+        findings.add(unknown(next));
+      } else if (path.contains(next.text())) {
+        findings.add(cycle(next, path.subList(path.indexOf(next.text()), path.size())));
+      } else if (seen.add(next.text())) {
+        follow(next.text(), path, seen);
+      }
+    }
+    path.removeLast();
+  }
+
+  private void check(Statement statement) {
+    String module = moduleOf(statement);
+    OwnNames.declaredBy(statement).forEach(name -> requireOwn(name, module));
+    if (statement instanceof Statement.Clause clause) {
+      clause.heads().forEach(head -> requireOwn(head.atom().relation(), module));
+    } else if (statement instanceof Statement.Io io && module.equals(PROGRAM)) {
+      requireOwn(io.relation(), module);
+    } else if (statement instanceof Statement.Io) {
+      findings.add(
+          Diagnostic.error(
+                  "module-output", "a module has no inputs or outputs", statement.span(), "")
+              .help("remove this. Programs that import the module can read all of its relations"));
+    }
+    OwnNames.usedBy(statement).forEach(name -> requireVisible(name, module));
+  }
+
+  private void requireOwn(Name name, String module) {
+    String other = qualifierOf(name).orElse(module);
+    if (!other.equals(module)) {
+      findings.add(
+          Diagnostic.error(
+                  "module-name",
+                  "`%s` belongs to the module `%s`, and can only be read here"
+                      .formatted(name.text(), other),
+                  name.span(),
+                  "")
+              .help(
+                  "declare a relation of your own, with a rule that reads `" + name.text() + "`"));
+    }
+  }
+
+  private void requireVisible(Name name, String module) {
+    String other = qualifierOf(name).orElse(module);
+    if (!other.equals(module) && !importsOf(module).containsKey(other)) {
+      findings.add(
+          Diagnostic.error(
+                  "not-imported", "the module `" + other + "` is not imported", name.span(), "")
+              .help("add the line `.import " + other + "`"));
+    } else if (!module.equals(PROGRAM) && namesOfProgram.contains(name.text())) {
+      findings.add(
+          Diagnostic.error(
+                  "module-name",
+                  "the module `%s` declares no `%s`".formatted(module, name.text()),
+                  name.span(),
+                  "")
+              .help("declare it in the module, which cannot see the program that imports it"));
+    }
+  }
+
+  private static Diagnostic unknown(Name module) {
+    return Diagnostic.error(
+            "unknown-module", "unknown module `" + module.text() + "`", module.span(), "not found")
+        .help(
+            "give it to the fleet with `tallymark module put %1$s.dl`. Without a fleet, put %1$s.dl beside the program, or name its folder with `--modules`"
+                .formatted(module.text()));
+  }
+
+  private static Diagnostic cycle(Name module, List<String> path) {
+    return Diagnostic.error(
+            "import-cycle",
+            "modules import each other in a cycle: %s, %s"
+                .formatted(String.join(", ", path), module.text()),
+            module.span(),
+            "closes the cycle")
+        .help("move the rules that they share into a module of their own");
+  }
+
+  private static Optional<String> qualifierOf(Name name) {
+    int dot = name.text().indexOf('.');
+    return dot < 0 ? Optional.empty() : Optional.of(name.text().substring(0, dot));
+  }
+
+  private String moduleOf(Statement statement) {
+    return requireNonNull(moduleFromOffset.floorEntry(statement.span().start())).getValue();
+  }
+
+  private Map<String, Name> importsOf(String module) {
+    return requireNonNull(importsOf.get(module));
+  }
+}

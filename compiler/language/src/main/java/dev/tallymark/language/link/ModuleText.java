@@ -1,0 +1,38 @@
+package dev.tallymark.language.link;
+
+import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.parse.Parser;
+import dev.tallymark.language.text.Findings;
+import java.util.List;
+
+/**
+ * A module that has been parsed, so that linking it need not do that again.
+ *
+ * @param ownNames the rising offsets at which it names a relation or type that it declares
+ */
+public record ModuleText(String source, List<Integer> ownNames, List<String> imports) {
+  /** Only its syntax is checked. The rest is checked as a part of a program. */
+  public static Result<ModuleText> parse(Source written) {
+    var findings = new Findings();
+    var source = new Source(written.name(), LinkedText.withoutHeadings(written.text()));
+    return findings.result(
+        Parser.parse(source, findings)
+            .map(
+                tree ->
+                    new ModuleText(
+                        source.text(), OwnNames.offsetsIn(tree), Parser.imports(source.text()))));
+  }
+
+  /** With the module's name before each of its own. */
+  String qualifiedBy(String module) {
+    var text = new StringBuilder();
+    int copied = 0;
+    for (int offset : ownNames) {
+      text.append(source, copied, offset).append(module).append('.');
+      copied = offset;
+    }
+    return text.append(source, copied, source.length()).toString();
+  }
+}

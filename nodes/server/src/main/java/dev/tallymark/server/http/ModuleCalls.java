@@ -1,0 +1,252 @@
+package dev.tallymark.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.link.ModuleText;
+import dev.tallymark.language.parse.Parser;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Modules;
+import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.RuleModule;
+import dev.tallymark.server.CompilingExaminer;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Storing, reading and removing modules, and linking them into the programs that calls bring. */
+record ModuleCalls(
+    Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies, DraftCalls drafts) {
+  private static final int MAX_SOURCE_BYTES = 128 << 10;
+  private static final Pattern NAME = Pattern.compile("[a-zA-Z]\\w{0,63}");
+
+  /** With the newest versions of its modules, as this node knows them. */
+  static Source link(Session<Tally> session, Source program) {
+    return link(modules(session), program);
+  }
+
+  static Source link(Modules modules, Source program) {
+    Source linked = modules.link(program);
+    if (linked.text().length() > program.text().length()
+        && linked.text().getBytes(UTF_8).length > ProgramCalls.MAX_SOURCE_BYTES) {
+      throw new Problem(
+          413,
+          "With its modules, the program has over %d KiB. Import fewer, or split the largest."
+              .formatted(ProgramCalls.MAX_SOURCE_BYTES >> 10));
+    }
+    return linked;
+  }
+
+  /** The very text of the program with this name keeps the versions that it was deployed with. */
+  static Source linkAs(String name, Session<Tally> session, Source program) {
+    return ProgramCalls.programs(session).get(name) instanceof Deployment held
+            && new LinkedText(held.source()).ownText().equals(program.text())
+        ? new Source(program.name(), held.source())
+        : link(session, program);
+  }
+
+  /** Only a question that imports something waits to hear of the newest versions. */
+  static void linkQuestion(
+      Session<Tally> session,
+      Source question,
+      Optional<String> asOfProgram,
+      Consumer<Source> then) {
+    Runnable link =
+        () ->
+            then.accept(
+                asOfProgram
+                    .map(name -> linkAs(name, session, question))
+                    .orElseGet(() -> link(session, question)));
+    if (Parser.imports(question.text()).isEmpty()) {
+      link.run();
+    } else {
+      ProgramCalls.current(session, link);
+    }
+  }
+
+  /** A stored source, as a description shows it. */
+  static ObjectNode sourceAndImports(String stored) {
+    var linked = new LinkedText(stored);
+    return Json.object()
+        .put("source", linked.ownText())
+        .set("imports", Json.tree(linked.imports()));
+  }
+
+  void put(Exchange exchange) {
+    String name = exchange.path("name");
+    if (!NAME.matcher(name).matches() || ModuleText.parse(importerOf(name)).value().isEmpty()) {
+      throw new Problem(
+          400,
+          "A module's name is up to 64 letters, digits and `_`. It starts with a letter, and is no keyword.");
+    }
+    bodies.whole(
+        exchange,
+        MAX_SOURCE_BYTES,
+        bytes -> {
+          var source = new Source(name + ".dl", ProgramCalls.decode(bytes));
+          Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+          ProgramCalls.confirmed(session, () -> checkAndPut(session, name, source));
+        });
+  }
+
+  private void checkAndPut(Session<Tally> session, String name, Source source) {
+    Exchange exchange = session.exchange();
+    requireAuthor(session);
+    Modules held = modules(session);
+    String by = exchange.bearer().name();
+    boolean admin = exchange.bearer().isAdmin();
+    drafts.analyze(
+        exchange,
+        poll -> {
+          var put =
+              new Change.PutModule(name, Drafts.accepted(ModuleText.parse(source)), by, admin);
+          Result<Examiner.Accepted> checked =
+              CompilingExaminer.compile(
+                  genesis.snapshot(),
+                  link(held.after(put), importerOf(name)),
+                  StartPoint.BEGINNING,
+                  poll);
+          var _ = Drafts.accepted(checked);
+          return checked.then(_ -> Result.of(put, List.of()));
+        },
+        checked ->
+            propose(
+                session,
+                checked.orElseThrow(),
+                "Either a module has just been changed by someone else, or there is no room. "
+                    + Modules.LIMITS,
+                outcome -> {
+                  boolean isNew =
+                      outcome == Catalog.Outcome.CHANGED && !held.byName().containsKey(name);
+                  exchange.reply(
+                      isNew ? 201 : 200,
+                      describe(session)
+                          .set("diagnostics", CompilingExaminer.json(checked.diagnostics())));
+                }));
+  }
+
+  private static Source importerOf(String module) {
+    return new Source("program.dl", ".import " + module);
+  }
+
+  void get(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    ProgramCalls.current(session, () -> exchange.reply(200, describe(session)));
+  }
+
+  void list(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    ProgramCalls.current(
+        session,
+        () -> {
+          ObjectNode body = Json.object();
+          ArrayNode list = body.putArray("modules");
+          modules(session).byName().forEach((name, module) -> list.add(summary(name, module)));
+          exchange.reply(200, body);
+        });
+  }
+
+  void delete(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    String name = exchange.path("name");
+    ProgramCalls.confirmed(
+        session,
+        () -> {
+          if (!modules(session).byName().containsKey(name)
+              && exchange.conditional().meansAnEarlierState()) {
+            ProgramCalls.replyDeleted(exchange);
+            return;
+          }
+          requireAuthor(session);
+          requireUnused(describe(session));
+          propose(
+              session,
+              new Change.RemoveModule(name, exchange.bearer().name(), exchange.bearer().isAdmin()),
+              "Another module has just imported it.",
+              _ -> ProgramCalls.replyDeleted(exchange));
+        });
+  }
+
+  private static void requireUnused(ObjectNode module) {
+    for (String users : List.of("dependents", "imported_by")) {
+      if (!module.path(users).isEmpty()) {
+        throw new Problem(
+            409,
+            "`%s` still imports this module. Change or delete that first."
+                .formatted(module.path(users).path(0).asString()));
+      }
+    }
+  }
+
+  private static void propose(
+      Session<Tally> session, Change change, String ifRefused, Consumer<Catalog.Outcome> then) {
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(change, done),
+        outcome -> {
+          switch (outcome) {
+            case CHANGED, ALREADY_SO -> then.accept(outcome);
+            case UNKNOWN -> throw Problem.noQuorum();
+            case REFUSED -> {
+              session.exchange().requireValidToken();
+              throw new Problem(409, "Nothing was changed. " + ifRefused);
+            }
+          }
+        });
+  }
+
+  private static void requireAuthor(Session<Tally> session) {
+    String name = session.exchange().path("name");
+    if (modules(session).byName().get(name) instanceof RuleModule held
+        && !session.exchange().bearer().mayChangeProgramsOf(held.author())) {
+      throw new Problem(
+          403, "`%s` is %s's module. Ask them, or the admin.".formatted(name, held.author()));
+    }
+  }
+
+  private static ObjectNode describe(Session<Tally> session) {
+    String name = session.exchange().path("name");
+    session.exchange().conditional().tagReply();
+    Modules all = modules(session);
+    if (!(all.byName().get(name) instanceof RuleModule module)) {
+      throw new Problem(404, "There is no module `" + name + "`. GET /v1/modules lists them.");
+    }
+    ObjectNode json = summary(name, module).put("source", module.text().source());
+    json.set("imports", Json.tree(module.text().imports()));
+    json.set("imported_by", Json.tree(all.importersOf(name)));
+    ArrayNode dependents = json.putArray("dependents");
+    ArrayNode outdated = json.putArray("outdated");
+    for (Deployment program : ProgramCalls.programs(session).values()) {
+      if (!QuestionName.isQuestion(program.name())
+          && new LinkedText(program.source()).imports().get(name) instanceof Integer version) {
+        dependents.add(program.name());
+        if (version != module.version()) {
+          outdated.add(program.name());
+        }
+      }
+    }
+    return json.put("etag", session.exchange().response().headers().get(IfMatch.ETAG));
+  }
+
+  private static ObjectNode summary(String name, RuleModule module) {
+    return Json.object()
+        .put("name", name)
+        .put("version", module.version())
+        .put("author", module.author());
+  }
+
+  static Modules modules(Session<Tally> session) {
+    return session.ask(machines -> machines.catalog().current().revisions().modules());
+  }
+}
