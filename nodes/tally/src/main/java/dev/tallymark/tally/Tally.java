@@ -112,6 +112,11 @@ public interface Tally {
       return "";
     }
 
+    /** Why the program's answers have stopped, however far this subscriber has read. */
+    default Optional<String> suspension() {
+      return Optional.empty();
+    }
+
     /** Whether the program has been removed. */
     boolean ended();
 

@@ -29,6 +29,11 @@ public record AnswerQuery(
           json.required("next").stringValue(),
           json);
     }
+
+    /** The reason, if the program is suspended. */
+    public Optional<String> suspended() {
+      return json.path("suspended").stringValueOpt();
+    }
   }
 
   public AnswerQuery following(Page page) {
@@ -36,11 +41,16 @@ public record AnswerQuery(
   }
 
   String query() {
-    var query = new StringJoiner("&", "?", "").add("limit=" + limit);
+    StringJoiner query = filter(relation, where).add("limit=" + limit);
+    after.ifPresent(cursor -> query.add("after=" + URLEncoder.encode(cursor, UTF_8)));
+    return query.toString();
+  }
+
+  static StringJoiner filter(Optional<String> relation, List<String> where) {
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
     relation.ifPresent(name -> query.add("relation=" + URLEncoder.encode(name, UTF_8)));
     where.forEach(
         condition -> query.add("where=" + URLEncoder.encode(Nodes.requireWhole(condition), UTF_8)));
-    after.ifPresent(cursor -> query.add("after=" + URLEncoder.encode(cursor, UTF_8)));
-    return query.toString();
+    return query;
   }
 }

@@ -298,7 +298,18 @@ public final class TallyClient {
   /** The same, from a cursor or in bounded memory. */
   public Subscription subscribe(
       String program, Subscription.Options options, Consumer<Event> listener) {
-    return new Subscription(nodes, path(program) + "/answers", options, listener);
+    return subscribe(program, Optional.empty(), List.of(), options, listener);
+  }
+
+  /** The same for the answers that pass a filter, which is written as in {@link AnswerQuery}. */
+  public Subscription subscribe(
+      String program,
+      Optional<String> relation,
+      List<String> where,
+      Subscription.Options options,
+      Consumer<Event> listener) {
+    String path = path(program) + "/answers" + AnswerQuery.filter(relation, where);
+    return new Subscription(nodes, path, options, listener);
   }
 
   /** One connection, from the first answer or from another's {@link Connection#cursor}. */

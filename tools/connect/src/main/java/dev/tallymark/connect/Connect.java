@@ -88,7 +88,13 @@ public final class Connect {
 
   private static int failed(
       Exception failure, CommandLine command, CommandLine.ParseResult parsed) {
-    var text = new StringBuilder("error");
+    command.getErr().println("error" + causes(failure));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Each comes after a colon. */
+  static String causes(Throwable failure) {
+    var text = new StringBuilder();
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       text.append(": ")
           .append(
@@ -96,7 +102,6 @@ public final class Connect {
                   ? cause.getMessage()
                   : cause);
     }
-    command.getErr().println(text);
-    return CommandLine.ExitCode.SOFTWARE;
+    return text.toString();
   }
 }

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
     name = "kafka-sink",
     sortOptions = false,
     description =
-        "Writes a program's answers to a topic, keyed by their identity, with the seal in a header.")
+        "Writes programs' answers to a topic, keyed by their identity, with the seal in a header.")
 final class KafkaSinkCommand implements Callable<Integer> {
   @Option(
       names = "--topic",
@@ -20,7 +20,7 @@ final class KafkaSinkCommand implements Callable<Integer> {
       description = "Where the answers go. Compact it to be rid of repeats.")
   private String topic;
 
-  @Mixin private Relay relay;
+  @Mixin private RelayOptions relay;
   @Mixin private KafkaOptions kafka;
 
   @Override

@@ -6,7 +6,6 @@ import dev.tallymark.input.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,10 +25,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "postgres",
     sortOptions = false,
-    description = "Keeps a program's answers in PostgreSQL, each once, in a table for each output.")
+    description = "Keeps programs' answers in PostgreSQL, each once, in a table for each output.")
 final class PostgresCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresCommand.class);
   private static final int ANSWERS_A_TRANSACTION = 5_000;
+  private static final int MAX_CONNECTIONS = 8;
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Duration QUIET = Duration.ofSeconds(5);
 
@@ -39,8 +40,7 @@ final class PostgresCommand implements Callable<Integer> {
   private static final List<String> HOPELESS =
       List.of("08004", "22", "23", "28", "3D", "3F", "42", "54");
 
-  @Option(names = "--program", required = true, paramLabel = "NAME", description = "Its name.")
-  private String program;
+  @Mixin private ProgramOptions programs;
 
   @Option(
       names = "--to",
@@ -78,12 +78,22 @@ final class PostgresCommand implements Callable<Integer> {
     if (passwordFile != null) {
       properties.setProperty("password", SettingsFile.text(passwordFile).strip());
     }
+    List<SharedConnection> connections =
+        Stream.generate(() -> new SharedConnection(url, properties))
+            .limit(MAX_CONNECTIONS)
+            .toList();
+    List<String> names = programs.names();
+    programs.serveEach(
+        name -> serve(name, tallies, connections.get(names.indexOf(name) % MAX_CONNECTIONS)));
+    return 0;
+  }
+
+  private void serve(String program, List<TallyClient> tallies, SharedConnection shared)
+      throws InterruptedException {
     while (true) {
-      try (Connection database = DriverManager.getConnection(url, properties)) {
-        while (true) {
-          copy(tallies, database);
-          Thread.sleep(every);
-        }
+      try {
+        copy(program, tallies, shared);
+        Thread.sleep(every);
       } catch (SQLException e) {
         // That of a batch would quote the whole statement.
         String why = Objects.requireNonNullElse(e.getNextException(), e).getMessage();
@@ -97,19 +107,21 @@ final class PostgresCommand implements Callable<Integer> {
   }
 
   /** Goes on from the database's own cursor, until a crash or another sink has moved that. */
-  private void copy(List<TallyClient> tallies, Connection database)
+  private void copy(String program, List<TallyClient> tallies, SharedConnection shared)
       throws SQLException, InterruptedException {
+    Connection database = shared.get();
     var tables = new PostgresTables(database, schema, program);
-    Optional<String> cursor =
-        tables.open(new Pager(tallies, program, Optional.empty(), QUIET).next(1).json());
+    AnswerQuery.Page first = new Pager(tallies, program, Optional.empty(), QUIET).next(1);
+    Optional<String> cursor = shared.inTurn(database, () -> tables.open(first.json()));
     if (cursor.isEmpty() && tables.anyCursor().isPresent()) {
       // One table is filled afresh, and the others must be of this fleet all the same.
       var _ = new Pager(tallies, program, tables.anyCursor(), QUIET).next(1);
     }
     var pager = new Pager(tallies, program, cursor, QUIET);
-    while (true) {
+    for (Optional<String> suspended = Optional.empty(); ; ) {
       AnswerQuery.Page page = pager.next(ANSWERS_A_TRANSACTION);
-      if (!tables.store(page)) {
+      suspended = SuspensionWatch.log(program, suspended, page);
+      if (!shared.inTurn(database, () -> tables.store(page))) {
         return;
       }
       if (!page.more()) {

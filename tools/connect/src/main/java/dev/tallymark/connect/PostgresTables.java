@@ -54,6 +54,7 @@ final class PostgresTables {
   private final Map<String, Optional<String>> cursors = new LinkedHashMap<>();
 
   private long origin;
+  private boolean storesSuspension;
 
   PostgresTables(Connection database, String schema, String program) {
     this.database = database;
@@ -64,7 +65,6 @@ final class PostgresTables {
   /** Creates what is missing, going by a page of the program, and returns the stored cursor. */
   Optional<String> open(JsonNode page) throws SQLException {
     origin = page.required("origin").longValue();
-    database.setAutoCommit(false);
     execute("select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
     // Even "if not exists" takes the right to create.
     if (!holds("to_regnamespace(?) is not null", schema)) {
@@ -76,11 +76,13 @@ final class PostgresTables {
           create table %s._progress (
             table_name text primary key, program text not null, relation text not null,
             origin bigint not null, complete_through timestamptz, expired_through timestamptz,
-            cursor text, updated_at timestamptz not null default now(), written_off jsonb)
+            cursor text, updated_at timestamptz not null default now(), written_off jsonb,
+            suspended text)
           """
               .formatted(schema));
     }
     var _ = addColumnIfMissing(schema + "._progress", "written_off", "jsonb");
+    storesSuspension = addColumnIfMissing(schema + "._progress", "suspended", "text");
     for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
       cursors.put(tableName(output.getKey()), claim(output.getKey()));
       create(output.getKey(), output.getValue().valueStream().toList());
@@ -109,6 +111,9 @@ final class PostgresTables {
     }
     if (page.json().has("written_off")) {
       label(page.json().get("written_off"));
+    }
+    if (storesSuspension) {
+      showSuspension(page.suspended());
     }
     for (var output : outputs.entrySet()) {
       List<Event.Answer> answers =
@@ -184,6 +189,19 @@ final class PostgresTables {
       update.setString(1, writtenOff.toString());
       update.setArray(2, ownTables());
       update.setString(3, writtenOff.toString());
+      update.executeUpdate();
+    }
+  }
+
+  private void showSuspension(Optional<String> reason) throws SQLException {
+    String text = reason.map(why -> why.replace('\0', '\uFFFD')).orElse(null);
+    try (PreparedStatement update =
+        database.prepareStatement(
+            "update %s._progress set suspended = ? where table_name = any(?) and suspended is distinct from ?"
+                .formatted(schema))) {
+      update.setString(1, text);
+      update.setArray(2, ownTables());
+      update.setString(3, text);
       update.executeUpdate();
     }
   }

@@ -1,8 +1,10 @@
 package dev.tallymark.connect;
 
+import dev.tallymark.client.AnswerQuery;
 import dev.tallymark.client.Event;
 import dev.tallymark.client.Refused;
 import dev.tallymark.client.Subscription;
+import dev.tallymark.client.TallyClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -15,8 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** Takes a program's answers to a sink. Its saved cursor is never ahead of what the sink has. */
 final class Relay {
@@ -26,25 +26,10 @@ final class Relay {
   /** Begins a line of the cursor's file, until progress has passed the time that follows it. */
   private static final String GONE_AT_FIRST = "expired-at-first ";
 
-  /** About 100 MiB. Past this, a node that is far behind the other would bring repeats. */
-  private static final int REMEMBERED = 1_000_000;
-
-  @Option(
-      names = "--program",
-      required = true,
-      paramLabel = "NAME",
-      description = "Whose answers to send.")
-  private String program;
-
-  @Option(
-      names = "--cursor",
-      required = true,
-      paramLabel = "FILE",
-      description =
-          "Keeps this sink's place. If the file is not there, all answers so far are sent.")
-  private Path file;
-
-  @Mixin private FleetOptions fleet;
+  private final List<TallyClient> tallies;
+  private final String program;
+  private final AnswerQuery wanted;
+  private final Path file;
 
   /** Answers up to this time had expired before the sink first began, so it never owed them. */
   private volatile long goneAtFirst = Long.MIN_VALUE;
@@ -55,20 +40,37 @@ final class Relay {
   /** What the cursor's file holds. */
   private volatile String saved = "";
 
-  /** Returns only if the program can have no more answers. */
-  void run(Sink sink) throws IOException, InterruptedException {
+  /** Only the relation and the conditions of {@code wanted} matter. */
+  Relay(List<TallyClient> tallies, String program, AnswerQuery wanted, Path file) {
+    this.tallies = tallies;
+    this.program = program;
+    this.wanted = wanted;
+    this.file = file;
+  }
+
+  /**
+   * Returns only if the program can have no more answers.
+   *
+   * @param remembered how many of the latest answers it knows again
+   */
+  void run(Sink sink, int remembered) throws IOException, InterruptedException {
     saved = Files.exists(file) ? Files.readString(file).strip() : "";
     Optional<String> first = read(saved);
     underWay = !saved.isEmpty();
     var earlier =
         new EarlierExpiry(
-            underWay ? List.of() : fleet.talliesInTurn(),
-            program,
-            () -> !saved.isEmpty(),
-            this::begin);
-    var options = new Subscription.Options(2, first, REMEMBERED);
+            underWay ? List.of() : tallies, program, () -> !saved.isEmpty(), this::begin);
+    var options = new Subscription.Options(2, first, remembered);
+    TallyClient fleet = tallies.getFirst();
+    Path marker = file.resolveSibling(file.getFileName() + ".suspended");
     try (Subscription answers =
-        fleet.tallies().subscribe(program, options, event -> take(event, sink, earlier))) {
+            fleet.subscribe(
+                program,
+                wanted.relation(),
+                wanted.where(),
+                options,
+                event -> take(event, sink, earlier));
+        var _ = new SuspensionWatch(fleet, program, sink, marker)) {
       for (boolean over = false; !over; ) {
         Thread.sleep(SAVE_MILLIS);
         Optional<IOException> failure = answers.failure();
@@ -84,6 +86,7 @@ final class Relay {
         }
         if (failure.orElse(null) instanceof Refused refused
             && (refused.status() == 400 || refused.status() == 410)) {
+          requireGoodFilter();
           throw new Stop(
               "The fleet refused with %s To send all answers that it has, delete %s."
                   .formatted(refused.getMessage(), file));
@@ -94,6 +97,19 @@ final class Relay {
       }
     }
     LOG.info("every depot has closed for ever, and all answers of {} are delivered", program);
+  }
+
+  /** Nobody should be told to delete a good cursor because of a mistyped column. */
+  private void requireGoodFilter() throws IOException, InterruptedException {
+    try {
+      if (wanted.relation().isPresent() || !wanted.where().isEmpty()) {
+        var _ = tallies.getFirst().page(program, wanted);
+      }
+    } catch (Refused refused) {
+      throw new Stop(
+          "--relation or --where does not fit %s. The fleet refused with %s"
+              .formatted(program, refused.getMessage()));
+    }
   }
 
   /** Returns the cursor, which a sink whose first answer was never taken does not have. */

@@ -1,6 +1,7 @@
 package dev.tallymark.connect;
 
 import dev.tallymark.client.Event;
+import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Where a program's answers go. It may be given one again after a restart. */
@@ -11,6 +12,9 @@ interface Sink {
 
   /** Returns when all whose {@link #send} had returned are safe. On another thread than that. */
   void flush();
+
+  /** The program has been suspended, or with no reason resumed. On a thread of its own. */
+  default void status(String program, Optional<String> suspended) throws InterruptedException {}
 
   /** An answer as the HTTP interface has it, with its program. */
   static String body(String program, Event.Answer answer) {

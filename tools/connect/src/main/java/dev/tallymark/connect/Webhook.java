@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,8 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Posts each answer until it is taken. None is ever skipped: a page that is lost is lost silently.
@@ -30,23 +34,40 @@ final class Webhook implements Sink {
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final URI url;
+  private final URI answersUrl;
+  private final Optional<URI> statusUrl;
   private final Map<String, String> headers;
   private final Duration patience;
 
-  Webhook(URI url, Map<String, String> headers, Duration patience) {
-    this.url = url;
+  Webhook(URI answersUrl, Optional<URI> statusUrl, Map<String, String> headers, Duration patience) {
+    this.answersUrl = answersUrl;
+    this.statusUrl = statusUrl;
     this.headers = headers;
     this.patience = patience;
   }
 
   @Override
   public void send(String program, Event.Answer answer) throws InterruptedException {
+    post(answersUrl, answer.digest(program), Sink.body(program, answer));
+  }
+
+  @Override
+  public void status(String program, Optional<String> suspended) throws InterruptedException {
+    if (statusUrl.isPresent()) {
+      ObjectNode body = JsonMapper.shared().createObjectNode().put("program", program);
+      post(
+          statusUrl.get(),
+          UUID.randomUUID(),
+          body.put("suspended", suspended.orElse(null)).toString());
+    }
+  }
+
+  private void post(URI url, UUID key, String body) throws InterruptedException {
     var request =
         HttpRequest.newBuilder(url)
             .header("Content-Type", "application/json")
-            .header("Idempotency-Key", '"' + answer.digest(program).toString() + '"')
-            .POST(HttpRequest.BodyPublishers.ofString(Sink.body(program, answer)));
+            .header("Idempotency-Key", '"' + key.toString() + '"')
+            .POST(HttpRequest.BodyPublishers.ofString(body));
     // Java's client ignores a user and password in the URL.
     if (url.getUserInfo() instanceof String user) {
       byte[] pair = (user.contains(":") ? user : user + ":").getBytes(UTF_8);

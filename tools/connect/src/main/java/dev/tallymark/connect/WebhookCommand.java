@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,10 +21,16 @@ import picocli.CommandLine.Option;
     name = "webhook",
     sortOptions = false,
     description =
-        "Posts each of a program's answers to a URL, with an Idempotency-Key, until it is taken.")
+        "Posts each answer of some programs to a URL, with an Idempotency-Key, until it is taken.")
 final class WebhookCommand implements Callable<Integer> {
   @Option(names = "--to", required = true, paramLabel = "URL", description = "Where to post.")
   private URI url;
+
+  @Option(
+      names = "--status-to",
+      paramLabel = "URL",
+      description = "Where to post when a program is suspended or resumed.")
+  private Optional<URI> statusUrl = Optional.empty();
 
   @Option(
       names = "--header-file",
@@ -37,11 +44,11 @@ final class WebhookCommand implements Callable<Integer> {
       description = "How long to wait for one reply (default: 10s).")
   private Duration timeout = Duration.ofSeconds(10);
 
-  @Mixin private Relay relay;
+  @Mixin private RelayOptions relay;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    relay.run(new Webhook(url, headers(), timeout));
+    relay.run(new Webhook(url, statusUrl, headers(), timeout));
     return 0;
   }
 

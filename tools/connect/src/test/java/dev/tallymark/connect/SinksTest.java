@@ -190,7 +190,7 @@ class SinksTest {
   private void relay(Path cursor, String urls, Runnable atEachAnswer) throws Exception {
     Path token = Files.writeString(temp.resolve("token"), "token");
     CommandLine.populateCommand(
-            new Relay(),
+            new RelayOptions(),
             "--program=p",
             "--cursor=" + cursor,
             "--url=" + urls,

@@ -60,8 +60,9 @@ class WebhookTest {
   void aUserAndPasswordInTheUrlAreSentAsBasicAuthorization() throws Exception {
     var _ = replying(200, 200);
     var url = URI.create("http://ann:p%40ss@localhost:" + server.getAddress().getPort());
-    new Webhook(url, Map.of(), Duration.ofMinutes(1)).send("missing", answer("P1", "a"));
-    new Webhook(url, Map.of("authorization", "Bearer x"), Duration.ofMinutes(1))
+    new Webhook(url, Optional.empty(), Map.of(), Duration.ofMinutes(1))
+        .send("missing", answer("P1", "a"));
+    new Webhook(url, Optional.empty(), Map.of("authorization", "Bearer x"), Duration.ofMinutes(1))
         .send("missing", answer("P1", "a"));
     assertThat(authorizations).containsExactly("Basic YW5uOnBAc3M=", "Bearer x");
   }
@@ -86,6 +87,7 @@ class WebhookTest {
     server.start();
     return new Webhook(
         URI.create("http://localhost:" + server.getAddress().getPort()),
+        Optional.empty(),
         Map.of(),
         Duration.ofSeconds(3));
   }

@@ -87,6 +87,7 @@ final class AnswerPage {
       throw new Problem(404, "The program has been removed.");
     }
     rest.put("more", more).put("next", session.<String>ask(_ -> subscription.cursor()));
+    session.ask(_ -> subscription.suspension()).ifPresent(why -> rest.put("suspended", why));
     // With these a reader can tell the end of the answers from the end of a node that is behind.
     if (more) {
       session.ask(_ -> subscription.progressAtEnd()).ifPresent(it -> rest.put("node_through", it));
@@ -123,7 +124,7 @@ final class AnswerPage {
         }
       }
       case Tally.Expired expired -> rest.put("expired_through", expired.through());
-      case Tally.Status status -> status.suspended().ifPresent(why -> rest.put("suspended", why));
+      case Tally.Status _ -> {}
     }
   }
 

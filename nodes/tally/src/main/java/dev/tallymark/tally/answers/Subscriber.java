@@ -169,6 +169,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public Optional<String> suspension() {
+    return log.suspended();
+  }
+
+  @Override
   public boolean ended() {
     return log.isRemoved();
   }

@@ -7,6 +7,7 @@ import dev.tallymark.cli.cluster.Cluster;
 import dev.tallymark.cli.cluster.Shell;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class PostgresSinkIT {
     database = new Postgres();
     cluster = Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual");
     for (String name : PROGRAMS) {
-      deploy(name);
+      deploy(name, "");
     }
     cluster.closeAll(0);
     for (String name : PROGRAMS) {
@@ -143,14 +144,59 @@ class PostgresSinkIT {
         .contains("d001");
   }
 
-  private void deploy(String name) throws Exception {
+  @Test
+  void oneProcessServesMoreProgramsThanItHasConnectionsAndOutlivesOneOfThem() throws Exception {
+    List<String> names = IntStream.range(0, 10).mapToObj(number -> "many" + number).toList();
+    for (String name : names) {
+      deploy(name, "?since=" + (second * 1_000 + 1));
+    }
+    try (Connector sink = start(String.join(",", names), database.url())) {
+      for (String name : names) {
+        answer(name);
+        assertThat(versionsOnceComplete(sink, name)).hasSize(1);
+      }
+      // The first and the ninth share a connection.
+      database.query("create unique index theirs on tallymark.many0 (parcel)");
+      answer("many0");
+      answer("many8");
+      assertThat(versionsOnceComplete(sink, "many8")).hasSize(2);
+      assertThat(isComplete("many0")).isFalse();
+    }
+  }
+
+  @Test
+  void theProgressTableShowsASuspension() throws Exception {
+    String source =
+        """
+        .decl runaway(at: number)
+        .output runaway
+        runaway(0) :- scan{status: "runaway"}.
+        runaway(n) :- climb(n), n < 0.
+        .decl climb(n: number)
+        climb(0) :- scan{status: "climb"}.
+        climb(n + 1) :- climb(n).
+        """;
+    String path = "/v1/programs/runaway?since=" + (second * 1_000 + 1);
+    cluster.node("t0").insist("PUT", path, source).is(201);
+    String reason = "select suspended from tallymark._progress where suspended is not null";
+    try (Connector sink = startAndStore("runaway")) {
+      assertThat(database.query(reason)).isEmpty();
+      answer("climb");
+      Site.eventually(sink, "the reason", () -> database.query(reason).size() == 1);
+    }
+  }
+
+  private void deploy(String name, String query) throws Exception {
     String source =
         """
         .decl NAME(parcel: symbol, at: time)
         .output NAME
         NAME(p, t) :- scan{parcel: p, at: t, status: "NAME"}.
         """;
-    cluster.node("t0").insist("PUT", "/v1/programs/" + name, source.replace("NAME", name)).is(201);
+    cluster
+        .node("t0")
+        .insist("PUT", "/v1/programs/" + name + query, source.replace("NAME", name))
+        .is(201);
   }
 
   /** Returns a program's running sink, once it has stored one answer. */

@@ -212,7 +212,7 @@ class PartialResultsIT {
     Shell.succeed(sh(export.formatted("\\303\\274"), node));
     assertThat(sh(export.formatted("\\374"), node).status()).isEqualTo(2);
     assertThat(targets)
-        .containsExactly("/v1/programs/p/rows?limit=5000&where=p%3DZ%C3%BC", "/v1/programs/p");
+        .containsExactly("/v1/programs/p/rows?where=p%3DZ%C3%BC&limit=5000", "/v1/programs/p");
   }
 
   private URI afterExpiry() throws IOException {
