@@ -75,6 +75,12 @@ public interface Tally {
     List<Event> poll(int max);
 
     /**
+     * Says, before the first poll, that only the answers of this output that begin with this value
+     * are wanted. Others may then be left out, so the caller must still filter.
+     */
+    default void narrow(String relation, byte[] firstValue) {}
+
+    /**
      * Runs the task, perhaps at once, when all that has been polled would outlive a power cut. Only
      * then may it be passed on.
      */

@@ -86,6 +86,22 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         Optional.of(relation.name()), where.stream().map(it -> condition(relation, it)).toList());
   }
 
+  /** Lets the subscription use its index, if the first column must equal some value. */
+  void narrow(Tally.Subscription subscription) {
+    conditions.stream()
+        .filter(condition -> condition.column == 0 && condition.operator.equals("="))
+        .findFirst()
+        .ifPresent(first -> subscription.narrow(relation.orElseThrow(), encoded(first.constant)));
+  }
+
+  private static byte[] encoded(Term constant) {
+    return Values.encode(
+        List.of(
+            constant instanceof Term.Symbol(String text)
+                ? text
+                : (Object) ((Term.Numeric) constant).bits()));
+  }
+
   /** Every event that is no answer passes. */
   boolean passes(Tally.Event event) {
     if (relation.isEmpty() || !(event instanceof Tally.Answer answer)) {

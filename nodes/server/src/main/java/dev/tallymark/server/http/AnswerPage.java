@@ -57,6 +57,7 @@ final class AnswerPage {
         AnswerStream.subscribe(
             session,
             program,
+            filter,
             after,
             () -> {},
             "`after` must be the `next` of an earlier page, from this fleet.");

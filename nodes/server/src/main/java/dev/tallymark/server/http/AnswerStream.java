@@ -53,6 +53,7 @@ final class AnswerStream {
         subscribe(
             session,
             program,
+            filter,
             cursor,
             this::wake,
             "Last-Event-ID is not an id that this program sent. It may be of another fleet. Leave it out to start from the first answer.");
@@ -68,6 +69,7 @@ final class AnswerStream {
   static Tally.Subscription subscribe(
       Session<Tally> session,
       Deployment program,
+      AnswerFilter filter,
       Optional<String> cursor,
       Runnable wake,
       String unknown) {
@@ -77,7 +79,9 @@ final class AnswerStream {
         .<Optional<Tally.Subscription>>ask(
             machines -> {
               try {
-                return Optional.of(machines.role().subscribe(program, cursor, wake));
+                Tally.Subscription made = machines.role().subscribe(program, cursor, wake);
+                filter.narrow(made);
+                return Optional.of(made);
               } catch (IllegalArgumentException _) {
                 refusals.add(new Problem(400, unknown));
               } catch (Tally.OtherProgram other) {

@@ -119,6 +119,9 @@ final class AnswerLog {
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
             ? new In(time).signed()
             : Time.NEVER;
+    if (!isIndexed()) {
+      clerk.indexUpgrade.add(this);
+    }
   }
 
   /** Starts the keys of all programs; a program's id comes next. */
@@ -289,7 +292,11 @@ final class AnswerLog {
     }
     var batch = new Batch();
     for (byte[] row : rows) {
-      batch.put(keyOf(BY_IDENTITY).raw(row).toBytes(), new byte[0]);
+      byte[] identity = keyOf(BY_IDENTITY).raw(row).toBytes();
+      // This node may keep the answer for longer, and must still find it.
+      if (disk.get(identity) == null) {
+        batch.put(identity, new byte[0]);
+      }
       batch.put(keyOf(TOMBSTONES).raw(row).toBytes(), new byte[0]);
     }
     disk.write(batch);
@@ -504,16 +511,39 @@ final class AnswerLog {
     if (!entries.isEmpty() && entries.getLast().position >= tail.written()) {
       tail.write();
     }
-    return entries.stream()
-        .map(
-            entry ->
-                new Stored(
-                    entry.position,
-                    planned().plan().outputs().get(entry.output),
-                    entry.tuple,
-                    entry.version,
-                    entry.sum))
-        .toList();
+    return entries.stream().map(this::stored).toList();
+  }
+
+  private Stored stored(Entry entry) {
+    Relation output = planned().plan().outputs().get(entry.output);
+    return new Stored(entry.position, output, entry.tuple, entry.version, entry.sum);
+  }
+
+  /** The answer at a position that is written, unless it has been erased. */
+  Optional<Stored> at(long position) {
+    return Optional.ofNullable(disk.get(keyAt(position)))
+        .map(bytes -> stored(Entry.read(position, bytes)));
+  }
+
+  /** Begins to look for an output's answers with this first value, from a position on. */
+  IndexSearch search(String relation, byte[] firstValue, long from) {
+    if (tail.written() < length()) {
+      tail.write();
+    }
+    int output = planned().plan().outputs().stream().map(Relation::name).toList().indexOf(relation);
+    byte[] prefix = keyOf(BY_IDENTITY).natural(output).raw(firstValue).toBytes();
+    return new IndexSearch(disk, this, prefix, from);
+  }
+
+  /** Whether the identity of each answer has its position. */
+  boolean isIndexed() {
+    return tail.unindexedFrom() == tail.unindexedTo();
+  }
+
+  void indexOlderAnswers(int max) {
+    tail.index(
+        entries(tail.unindexedFrom(), tail.unindexedTo(), max),
+        entry -> identityOf(entry.output, entry.tuple));
   }
 
   List<Entry> entries(long from, long to, int max) {

@@ -37,6 +37,7 @@ final class Clerk {
 
   final Disk disk;
   final DeliveryQueue deliveries;
+  final IndexUpgrade indexUpgrade;
   final Recent recent = new Recent();
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
 
@@ -69,6 +70,7 @@ final class Clerk {
     disk = host.disk();
     clock = host.clock();
     deliveries = new DeliveryQueue(host.clock());
+    indexUpgrade = new IndexUpgrade(host.clock());
     step = new Alarm(host.clock(), this::step);
     syncing = new Alarm(host.clock(), this::sync);
   }

@@ -52,6 +52,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private long told = Time.NEVER;
   private long toldExpired = Time.NEVER;
   private @Nullable Goal goal;
+
+  /** It takes the place of the log up to the goal. */
+  private @Nullable IndexSearch search;
+
   private Optional<String> suspended = Optional.empty();
 
   /** The bookmark must be of this fleet and program. */
@@ -77,6 +81,13 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public void narrow(String relation, byte[] firstValue) {
+    if (unread() > EVENTS_A_POLL) {
+      search = log.search(relation, firstValue, position);
+    }
+  }
+
+  @Override
   public List<Tally.Event> poll(int max) {
     if (log.isRemoved()) {
       return List.of();
@@ -87,7 +98,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       toldExpired = log.expiredThrough();
       events.add(new Tally.Expired(toldExpired, cursor()));
     }
-    if (goal == null && !skipWhatItHad()) {
+    if (!hasSearched() || (goal == null && !skipWhatItHad())) {
       log.wake(this);
       return events;
     }
@@ -97,7 +108,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       // What is read again is not sent, so it does not count against the caller's limit.
       boolean again = position < sent;
       long end = again ? Math.min(sent, next.length) : next.length;
-      List<AnswerLog.Stored> read = log.read(position, end, again ? EVENTS_A_POLL : max);
+      List<AnswerLog.Stored> read =
+          search != null ? search.read(max) : log.read(position, end, again ? EVENTS_A_POLL : max);
       position = read.isEmpty() ? end : position;
       for (AnswerLog.Stored stored : read) {
         position = stored.position() + 1;
@@ -111,6 +123,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
           events.add(answerOf(stored));
         }
       }
+    }
+    if (search != null) {
+      position = search.nextPosition();
+      search = position < next.length ? search : null;
     }
     goal = position < next.length ? next : null;
     if (goal == null && next.through > told && next.through >= through) {
@@ -195,6 +211,20 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     if (!cancelled) {
       wake.run();
     }
+  }
+
+  /** Takes a step of the search, if there is one. False if it needs more. */
+  private boolean hasSearched() {
+    if (search instanceof IndexSearch under) {
+      switch (under.proceed()) {
+        case FOUND -> goal = new Goal(under.end(), under.progress(), false);
+        case GIVEN_UP -> search = null;
+        case SEARCHING -> {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Passes whole stretches that its first progress covered. False if there may be more of them. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The end of one answer log, where answers are told from repeats and wait to be written. */
@@ -61,6 +62,10 @@ final class Tail {
   /** Of the hashes of all the rows that it has ever held. */
   private long sum;
 
+  // An earlier build wrote the answers between these positions, so their identities may have none.
+  private long unindexedFrom;
+  private long unindexedTo;
+
   /**
    * @param keyOf starts the log's keys of one kind
    * @param unknownSum a random number, to stand for the rows that an earlier build did not add up
@@ -76,6 +81,8 @@ final class Tail {
       progress = in.hasMore() ? in.signed() : Time.NEVER;
       latestStamp = in.hasMore() ? in.signed() : Time.NEVER;
       sum = in.hasMore() ? in.fixed() : length == 0 ? 0 : unknownSum;
+      unindexedFrom = in.hasMore() ? in.natural() : 0;
+      unindexedTo = in.hasMore() ? in.natural() : length;
     }
     lastMilestone = length;
     sightings = new Sightings(clerk.allowance, latest);
@@ -196,14 +203,7 @@ final class Tail {
     for (Unwritten one : unwritten) {
       put(one.entry, batch);
     }
-    // An earlier version may yet derive the row of a later one, and must then find its entry.
-    unwritten.forEach(
-        one ->
-            batch.put(
-                one.identity,
-                one.entry.version() > 1
-                    ? new Out().natural(one.entry.position()).toBytes()
-                    : new byte[0]));
+    unwritten.forEach(one -> putIdentity(one.identity, one.entry, batch));
     for (Milestone one : milestones) {
       batch.put(
           milestoneKey(one.length),
@@ -222,6 +222,8 @@ final class Tail {
             .signed(progress)
             .signed(latestStamp)
             .fixed(sum)
+            .natural(unindexedFrom)
+            .natural(unindexedTo)
             .toBytes());
     empty();
   }
@@ -231,6 +233,27 @@ final class Tail {
     entry.tuple().write(value);
     value.natural(entry.version()).fixed(entry.sum());
     batch.put(positionKey(entry.position()), value.toBytes());
+  }
+
+  private static void putIdentity(byte[] identity, Entry entry, Batch batch) {
+    batch.put(identity, new Out(Long.BYTES).natural(entry.position()).toBytes());
+  }
+
+  long unindexedFrom() {
+    return unindexedFrom;
+  }
+
+  long unindexedTo() {
+    return unindexedTo;
+  }
+
+  /** Indexes the first of the answers that are not. With none, all the rest have expired. */
+  void index(List<Entry> first, Function<Entry, byte[]> identityOf) {
+    var batch = new Batch();
+    first.forEach(entry -> putIdentity(identityOf.apply(entry), entry, batch));
+    unindexedFrom = first.isEmpty() ? unindexedTo : first.getLast().position() + 1;
+    writeTo(batch);
+    clerk.disk.write(batch);
   }
 
   private byte[] positionKey(long position) {

@@ -125,6 +125,10 @@ class AnalystToolsIT {
     assertThat(parcels)
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(101, LOST).mapToObj(i -> "P" + i).toList());
+    JsonNode indexed = page("?where=parcel=P10");
+    assertThat(indexed.get("answers").findValuesAsString("parcel")).containsExactly("P10");
+    assertThat(indexed.get("more").asBoolean()).isFalse();
+    assertThat(page("?where=parcel=P10&where=depot=elsewhere").get("answers")).isEmpty();
     tally.insist("GET", MISSING + "/rows?where=last_seen=soon", "").is(400);
   }
 
