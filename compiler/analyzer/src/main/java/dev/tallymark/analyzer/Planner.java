@@ -81,7 +81,8 @@ public final class Planner {
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
     Draft plain = SplitMeans.apply(NegateZeroCounts.apply(aligned), names);
     // One process has no depots to work for it, but it refuses what a fleet would refuse.
-    return Privacy.enforce(PartialAggregates.apply(plain, analysis, names), analysis.needs(), names)
+    return Privacy.enforce(
+            PartialAggregates.apply(plain, analysis, layout, names), analysis.needs(), names)
         .then(
             forDepots -> {
               Draft draft = layout instanceof Layout.OneProcess ? plain : forDepots;

@@ -87,6 +87,20 @@ class RandomProgramsTest {
   }
 
   @Test
+  void withExtremesAndThresholdsOnTheShards() {
+    Campaign.run(
+        96,
+        seed ->
+            RandomCases.around(
+                Variants.member(
+                    Variants.SUMMARIES.get(Math.floorMod(seed / 2, Variants.SUMMARIES.size())),
+                    6,
+                    new SplittableRandom(seed)),
+                seed),
+        seed -> new Layout.Fleet(1 + Math.floorMod(seed, 2), LocalWork.ALL_ON_SHARDS));
+  }
+
+  @Test
   void whereANegationIsWrittenIndirectly() {
     Campaign.run(
         500,

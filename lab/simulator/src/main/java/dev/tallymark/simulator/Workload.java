@@ -172,8 +172,13 @@ final class Workload {
   /** One that leaves its joins, counts or selections to the shards. */
   Change.AddProgram offloaded(String name, Dice own) {
     List<String> shapes =
-        own.among(List.of(Variants.LOCAL_JOINS, Variants.LOCAL_COUNTS, Variants.BY_KEYS));
-    LocalWork where = own.percent(30) ? LocalWork.ALL_ON_SHARDS : LocalWork.ON_SHARDS;
+        own.among(
+            List.of(
+                Variants.LOCAL_JOINS, Variants.LOCAL_COUNTS, Variants.BY_KEYS, Variants.SUMMARIES));
+    LocalWork where =
+        own.percent(30) || shapes.equals(Variants.SUMMARIES)
+            ? LocalWork.ALL_ON_SHARDS
+            : LocalWork.ON_SHARDS;
     var source = new Source(name, Variants.member(own.among(shapes), 6, own.random()));
     StartPoint startPoint =
         own.percent(30) ? StartPoint.at(eventTime(own.between(0, 15))) : StartPoint.BEGINNING;

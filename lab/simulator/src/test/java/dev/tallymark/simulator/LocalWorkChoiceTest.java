@@ -36,12 +36,14 @@ class LocalWorkChoiceTest {
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final StoredRows stored = new StoredRows();
+  private long storedScans = 4_000_000;
 
   @Test
   void aSmallJoinMovesOnlyIfItsRowsAndColumnsLeaveAnyway() {
+    storedScans = 900_000;
     assertThat(choice(RESCANS, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
     fleet.deploy("missing", example("missing"));
-    assertThat(choice(RESCANS, NOW)).isEqualTo(LocalWork.ON_SHARDS);
+    assertThat(choice(RESCANS, NOW)).isEqualTo(LocalWork.ALL_ON_SHARDS);
     assertThat(choice(RESCANS.replace("depot: d", "depot: d, route: r"), NOW))
         .isEqualTo(LocalWork.AT_DEPOTS);
     assertThat(choice(RESCANS.replace("scan", "dispatch"), NOW)).isEqualTo(LocalWork.AT_DEPOTS);
@@ -53,14 +55,41 @@ class LocalWorkChoiceTest {
     fleet.deploy("missing", example("missing"));
     assertThat(choice(DELIVERIES, NOW - 12 * HOUR)).isEqualTo(LocalWork.ALL_ON_SHARDS);
     assertThat(choice(DELIVERIES, NOW - 30 * HOUR)).isEqualTo(LocalWork.AT_DEPOTS);
-    assertThat(choice(DELIVERIES, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(choice(DELIVERIES, NOW)).isEqualTo(LocalWork.ALL_ON_SHARDS);
     assertThat(choice(DELIVERIES.replace("status", "route"), NOW - 12 * HOUR))
         .isEqualTo(LocalWork.AT_DEPOTS);
   }
 
+  @Test
+  void onlyAnEngineForMostFactsIsReasonForAFurtherColumn() {
+    String slack =
+        "out(d, m) :- tick(1h, w), region(d, _), m = min x - t : { scan{depot: d, at: t, due: x}, w <= t, t < w + 1h }.";
+    assertThat(choice(slack, NOW)).isEqualTo(LocalWork.AT_DEPOTS);
+    fleet.deploy("missing", example("missing"));
+    assertThat(choice(slack, NOW)).isEqualTo(LocalWork.ALL_ON_SHARDS);
+    assertThat(choice(slack.replace("depot: d,", "depot: d, route: \"r1\","), NOW))
+        .isEqualTo(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
+  void aStateIsReadFromTheStoreOnlyIfThatGrowsForEverAnyway() {
+    String moved =
+        """
+          .state held(parcel: symbol)
+          +held(p) @ t :- customs{parcel: p, at: t, action: "hold"}.
+          -held(p) @ t :- customs{parcel: p, at: t, action: "release"}.
+          out(p, t) :- scan{parcel: p, depot: "d000", at: t}, held(p) @ t.""";
+    fleet.deploy("missing", example("missing"));
+    assertThat(choice(moved, NOW)).isNotEqualTo(LocalWork.ALL_ON_SHARDS);
+    fleet.deploy(
+        "ever_again", OUT + "out(p, u - t) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}.");
+    assertThat(choice(moved, NOW)).isEqualTo(LocalWork.ALL_ON_SHARDS);
+  }
+
   private LocalWork choice(String rules, long start) {
     var scans =
-        new StreamProfile(0, 4_000_000, 1_000_000, 24, NOW, 1_000, List.of(1_000, 1, 1_000, 10, 5));
+        new StreamProfile(
+            0, storedScans, 1_000_000, 24, NOW, 1_000, List.of(1_000, 1, 1_000, 10, 5));
     var profile =
         new FleetProfile(
             new TreeMap<>(Map.of("d000", new DepotProfile(1L << 30, List.of(scans)))),

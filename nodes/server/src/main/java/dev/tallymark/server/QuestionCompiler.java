@@ -11,6 +11,7 @@ import dev.tallymark.node.estimate.CostConstants;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.Estimator;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.KeptRows;
 import dev.tallymark.node.estimate.LocalWorkChoice;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Genesis;
@@ -88,7 +89,7 @@ public final class QuestionCompiler {
     LocalWork best =
         LocalWorkChoice.choose(
             fleet,
-            List.of(),
+            new KeptRows(),
             where -> {
               try {
                 Caller.Accepted accepted =

@@ -26,6 +26,7 @@ import java.util.Set;
  * @param onlyAnswers whether the triggers without a key source lead straight to streamed answers
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
+ * @param summary present if a few rows of each group can stand in for the others
  * @param leastClock no step has a use for a row with an earlier clock
  */
 public record ArrangedRead(
@@ -39,6 +40,7 @@ public record ArrangedRead(
     boolean onlyAnswers,
     Optional<KeyedSteps> keyed,
     Optional<WindowedCount> count,
+    Optional<RowSummary> summary,
     long leastClock) {
 
   /**

@@ -167,6 +167,7 @@ public final class ArrangedReads {
                     use -> keySource(use).isPresent() || givesOnlyAnswers(use.join, use.atom)),
         KeyedSteps.of(table, stage, schema),
         WindowedCount.of(table, stage, schema),
+        RowSummary.of(table, readersOf.getOrDefault(name, List.of()), stage, schema),
         leastClock(name, uses));
   }
 

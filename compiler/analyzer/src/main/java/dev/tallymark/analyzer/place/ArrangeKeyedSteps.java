@@ -137,7 +137,7 @@ final class ArrangeKeyedSteps {
       stage.received.remove(whole.relation());
       stage.steps.add(new Step.Join(whole, input.selection.unfold(whole, source, spec, names)));
     }
-    stage.recomputed.add(new Compaction.Recomputed(source, List.copyOf(tables)));
+    stage.compactions.add(new Compaction.Recomputed(source, List.copyOf(tables)));
     return Optional.of(new Arranged(kept.iterator().next(), source, spec));
   }
 

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Narrowness;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
@@ -17,7 +18,7 @@ import java.util.List;
  * Chooses the steps that leave the depots under {@link LocalWork#ON_SHARDS}: those that keep a row
  * for each fact or each parcel. An aggregate of a few groups that is folded as its rows come keeps
  * little, and stays unless its input has left. Under {@link LocalWork#ALL_ON_SHARDS} a narrow one
- * leaves too, since few rows must then change shards for it.
+ * leaves too, and so do extremes and thresholds, since few rows must change shards for them.
  */
 final class OffloadedSteps {
   private final List<Step> steps;
@@ -49,8 +50,18 @@ final class OffloadedSteps {
                 choice.keepsRows(step)
                     || (localWork == LocalWork.ALL_ON_SHARDS
                         && !(step instanceof Step.Join)
-                        && narrowness.isNarrow(step.head().relation())))
+                        && (narrowness.isNarrow(step.head().relation())
+                            || wantsFewRows(step, steps, narrowness))))
         .toList();
+  }
+
+  private static boolean wantsFewRows(Step step, List<Step> steps, Narrowness narrowness) {
+    return switch (step) {
+      case Step.Decide decide ->
+          Points.isExtreme(decide.point()) || narrowness.isNarrow(decide.point().body());
+      case Step.Rank rank -> Summaries.thresholdOf(rank, steps).isPresent();
+      case Step.Join _ -> false;
+    };
   }
 
   private boolean keepsRows(Step step) {
@@ -72,8 +83,7 @@ final class OffloadedSteps {
 
   /** A member that has its fact's clock can be forgotten at the next close. Others cannot. */
   private boolean isDistinctCount(Literal.Aggregate aggregate) {
-    return aggregate.fold() != Literal.Fold.MIN
-        && aggregate.fold() != Literal.Fold.MAX
+    return !Points.isExtreme(aggregate)
         && Literals.atoms(aggregate.body()).stream()
             .filter(atom -> !feeds.fixed(atom))
             .map(atom -> StreamSelection.of(atom.relation(), steps, feeds, names))

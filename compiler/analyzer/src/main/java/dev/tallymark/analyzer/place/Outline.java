@@ -13,7 +13,7 @@ final class Outline {
   final List<Step> steps = new ArrayList<>();
   final Set<String> received = new LinkedHashSet<>();
   final Set<Send> sends = new LinkedHashSet<>();
-  final List<Compaction.Recomputed> recomputed = new ArrayList<>();
+  final List<Compaction> compactions = new ArrayList<>();
 
   /** Puts an empty stage between the depots' and the shards' others. */
   static void insertFirstStage(List<Outline> outlines) {
@@ -30,7 +30,7 @@ final class Outline {
     copy.steps.addAll(steps);
     copy.received.addAll(received);
     copy.sends.addAll(sends);
-    copy.recomputed.addAll(recomputed);
+    copy.compactions.addAll(compactions);
     return copy;
   }
 }

@@ -17,6 +17,7 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -199,7 +200,10 @@ public final class Placement {
       for (Arranged one : arranged) {
         if (stages.stream().skip(1).anyMatch(stage -> keepsForEver(one.table(), stage))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
-          if (plain.stream().anyMatch(stage -> stage.compacted().contains(one.selection()))
+          if (plain.stream()
+                  .anyMatch(
+                      stage ->
+                          stage.compacted().contains(one.selection()) && !searchesItsStates(stage))
               || plain.stream()
                   .skip(1)
                   .flatMap(stage -> tablesNamed(one.selection(), stage))
@@ -212,6 +216,21 @@ public final class Placement {
         return stages;
       }
     }
+  }
+
+  /**
+   * Whether each read of a state can search all its changes for the latest. A read that is a join
+   * would meet every earlier insert, and needs them compacted.
+   */
+  private boolean searchesItsStates(Stage stage) {
+    return localWork == LocalWork.ALL_ON_SHARDS
+        && stage.strata().stream()
+            .flatMap(List::stream)
+            .allMatch(
+                step ->
+                    !stage.compacted().contains(step.head().relation())
+                        && (step instanceof Step.Decide
+                            || Collections.disjoint(Steps.inputs(step), stage.compacted())));
   }
 
   private boolean keepsForEver(String arranged, Stage stage) {

@@ -1,7 +1,9 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -10,6 +12,7 @@ import dev.tallymark.analyzer.rewrite.Narrowness;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Span;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -18,11 +21,15 @@ import java.util.stream.Stream;
 
 /**
  * Has the shards derive, from a stream's arrangement by its subject, the selections that the depots
- * would otherwise send. If one is wanted by another key, a stage in front sends it there. That is
- * done only for a narrow one, since an exchange between shards costs more than an extract.
+ * would otherwise send. If one is wanted by another key, a stage in front sends it there. An
+ * exchange between shards costs more than an extract, so that is not done if most facts would take
+ * it.
  */
 final class SelectOnShards {
-  private record Selected(Send.ByKey send, StreamSelection selection, ArrangementSpec spec) {}
+  /** One of the selections whose union a relation is. */
+  private record Part(StreamSelection selection, ArrangementSpec spec) {}
+
+  private record Selected(Send.ByKey send, List<Part> parts) {}
 
   private final List<Outline> outlines;
   private final Outline depots;
@@ -47,17 +54,19 @@ final class SelectOnShards {
       int shards,
       Namespace names) {
     var pass = new SelectOnShards(outlines, feeds, shards, names);
-    List<Selected> found = pass.find(excluded).limit(Math.max(0, maxTables)).toList();
+    List<Selected> found = new ArrayList<>();
+    int tables = 0;
+    for (Selected one : pass.find(excluded).toList()) {
+      tables += one.parts.size();
+      if (tables <= maxTables) {
+        found.add(one);
+      }
+    }
     if (found.stream().anyMatch(one -> one.send.stage() == 1 && !pass.liesRight(one))) {
       Outline.insertFirstStage(outlines);
-      found =
-          found.stream()
-              .map(
-                  one ->
-                      new Selected((Send.ByKey) one.send.oneStageLater(), one.selection, one.spec))
-              .toList();
+      found.replaceAll(one -> new Selected((Send.ByKey) one.send.oneStageLater(), one.parts));
     }
-    return found.stream().map(pass::move).toList();
+    return found.stream().flatMap(one -> pass.move(one).stream()).toList();
   }
 
   private Stream<Selected> find(Set<String> excluded) {
@@ -73,46 +82,82 @@ final class SelectOnShards {
         .filter(
             one ->
                 liesRight(one)
-                    || (narrowness.isNarrow(one.send.relation())
+                    || ((narrowness.isNarrow(one.send.relation()) || sparesMostFacts(one))
                         && ArrangeInputs.comesOnlyFromDepots(one.send, outlines)
                         && Collections.frequency(sent, one.send.relation()) == 1));
   }
 
   private Optional<Selected> selected(Send.ByKey send) {
-    return StreamSelection.of(send.relation(), depots.steps, feeds, names)
-        .filter(StreamSelection::worksOnTokens)
-        .flatMap(
-            selection ->
-                selection.specBySubject().map(spec -> new Selected(send, selection, spec)));
+    List<StreamSelection> union =
+        StreamSelection.unionOf(send.relation(), depots.steps, feeds, names);
+    List<Part> parts =
+        union.stream()
+            .flatMap(
+                selection ->
+                    selection
+                        .specBySubject()
+                        .filter(selection::worksOnTokens)
+                        .map(spec -> new Part(selection, spec))
+                        .stream())
+            .toList();
+    return parts.isEmpty() || parts.size() < union.size()
+        ? Optional.empty()
+        : Optional.of(new Selected(send, parts));
+  }
+
+  private boolean sparesMostFacts(Selected one) {
+    String relation = one.send.relation();
+    Compaction.Summarized wanted = Summaries.of(relation, outlines, names);
+    return one.parts.stream()
+        .allMatch(
+            part ->
+                !part.selection.keepsMostGuardedRows()
+                    || RowSummary.of(
+                            selecting(relation, part, "", Span.NOWHERE),
+                            part.spec,
+                            wanted,
+                            names.row(relation),
+                            names.schema())
+                        .isPresent());
+  }
+
+  private Step.Join selecting(String relation, Part part, String table, Span span) {
+    var head = new Atom(relation, names.whole(relation).arguments(), span);
+    return new Step.Join(head, part.selection.unfold(head, table, part.spec, names));
   }
 
   /** Whether its stage can use a tuple on the shard of the tuple's subject. */
   private boolean liesRight(Selected one) {
     return shards == 1
-        || one.send.key().equals(List.of(one.selection.subjectInHead()))
+        || one.parts.stream()
+            .allMatch(part -> one.send.key().equals(List.of(part.selection.subjectInHead())))
         || outlines.get(one.send.stage()).steps.stream()
             .noneMatch(step -> Steps.inputs(step).contains(one.send.relation()));
   }
 
-  private Arranged move(Selected one) {
+  private List<Arranged> move(Selected one) {
     String relation = one.send.relation();
     Span span = ArrangeInputs.spanOf(relation, depots);
-    Step.Join rows =
-        one.selection.rows(one.spec, one.selection.stream().name() + "/arranged", span, names);
-    String table = rows.head().relation();
     int stage = liesRight(one) ? one.send.stage() : 1;
-    depots.steps.add(rows);
-    depots.sends.remove(one.send);
-    depots.sends.add(new Send.ByKey(table, stage, List.of(one.spec.keyIndex()), 0));
     Outline selecting = outlines.get(stage);
-    selecting.received.add(table);
-    var head = new Atom(relation, names.whole(relation).arguments(), span);
-    selecting.steps.add(new Step.Join(head, one.selection.unfold(head, table, one.spec, names)));
+    depots.sends.remove(one.send);
     if (stage == one.send.stage()) {
       selecting.received.remove(relation);
     } else {
       selecting.sends.add(one.send);
     }
-    return new Arranged(relation, table, one.spec);
+    selecting.compactions.add(Summaries.of(relation, outlines, names));
+    var arranged = new ArrayList<Arranged>();
+    for (Part part : one.parts) {
+      Step.Join rows =
+          part.selection.rows(part.spec, part.selection.stream().name() + "/arranged", span, names);
+      String table = rows.head().relation();
+      depots.steps.add(rows);
+      depots.sends.add(new Send.ByKey(table, stage, List.of(part.spec.keyIndex()), 0));
+      selecting.received.add(table);
+      selecting.steps.add(selecting(relation, part, table, span));
+      arranged.add(new Arranged(relation, table, part.spec));
+    }
+    return arranged;
   }
 }

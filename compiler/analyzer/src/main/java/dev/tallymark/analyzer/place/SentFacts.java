@@ -27,10 +27,8 @@ public record SentFacts(
   /** By relation, for a plan that is laid out for a fleet. The depots may send others too. */
   public static Map<String, SentFacts> of(Plan plan) {
     Stage depots = plan.stages().getFirst();
-    List<Step> steps = depots.strata().stream().flatMap(List::stream).toList();
-    var relations = new LinkedHashMap<String, Relation>();
-    depots.tables().forEach(table -> relations.put(table.relation().name(), table.relation()));
-    var names = new Namespace(new Program(plan.schema(), relations, List.of(), List.of()));
+    List<Step> steps = stepsAtDepots(plan);
+    Namespace names = namesAtDepots(plan);
     Feeds feeds = Feeds.of(Steps.program(steps, names));
     var narrowness = new Narrowness(feeds, names);
     var arranged = new HashMap<String, ArrangementSpec>();
@@ -56,5 +54,24 @@ public record SentFacts(
       }
     }
     return sent;
+  }
+
+  /** For the relations of the depots' stage. */
+  public static Narrowness narrownessIn(Plan plan) {
+    Namespace names = namesAtDepots(plan);
+    return new Narrowness(Feeds.of(Steps.program(stepsAtDepots(plan), names)), names);
+  }
+
+  private static List<Step> stepsAtDepots(Plan plan) {
+    return plan.stages().getFirst().strata().stream().flatMap(List::stream).toList();
+  }
+
+  private static Namespace namesAtDepots(Plan plan) {
+    var relations = new LinkedHashMap<String, Relation>();
+    plan.stages()
+        .getFirst()
+        .tables()
+        .forEach(table -> relations.put(table.relation().name(), table.relation()));
+    return new Namespace(new Program(plan.schema(), relations, List.of(), List.of()));
   }
 }

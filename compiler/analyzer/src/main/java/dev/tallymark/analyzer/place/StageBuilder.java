@@ -69,11 +69,11 @@ final class StageBuilder {
         }
       }
     }
-    for (Compaction.Recomputed recomputed : outline.recomputed) {
-      tables.computeIfPresent(
-          recomputed.relation(),
-          (_, source) ->
-              DerivationSpan.extend(source, recomputed.tables(), atDepots, steps, names));
+    for (Compaction compaction : outline.compactions) {
+      if (compaction instanceof Compaction.Recomputed(String source, List<String> recomputed)) {
+        tables.computeIfPresent(
+            source, (_, rows) -> DerivationSpan.extend(rows, recomputed, atDepots, steps, names));
+      }
     }
     var stage =
         new Stage(
@@ -81,7 +81,7 @@ final class StageBuilder {
             strata(steps),
             List.copyOf(outline.sends),
             atDepot && stateless(outline.steps),
-            List.copyOf(outline.recomputed));
+            List.copyOf(outline.compactions));
     return Compactions.addTo(stage, lifetimes, inFleet);
   }
 

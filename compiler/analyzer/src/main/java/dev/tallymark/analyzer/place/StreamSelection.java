@@ -23,6 +23,7 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,35 +48,65 @@ record StreamSelection(
   private static final Set<Functor> SHIFTS =
       Set.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET, Functor.WRAPPING, Functor.WAIT_TIME);
 
+  /** A union has a table for each of its selections. */
+  private static final int MAX_ALTERNATIVES = 8;
+
+  /** Empty unless the relation is one selection. */
   static Optional<StreamSelection> of(
       String relation, List<Step> atDepots, Feeds feeds, Namespace names) {
-    Atom atom = names.whole(relation);
-    List<Term> head = atom.arguments();
-    var rest = new ArrayList<Literal>();
-    for (int depth = 0; !names.isStream(atom.relation()); depth++) {
+    return unionOf(relation, atDepots, feeds, names, 1).stream().findFirst();
+  }
+
+  /**
+   * The selections of which the depots' part of a relation is the union. Empty if it is anything
+   * else.
+   */
+  static List<StreamSelection> unionOf(
+      String relation, List<Step> atDepots, Feeds feeds, Namespace names) {
+    return unionOf(relation, atDepots, feeds, names, MAX_ALTERNATIVES);
+  }
+
+  private static List<StreamSelection> unionOf(
+      String relation, List<Step> atDepots, Feeds feeds, Namespace names, int maxAlternatives) {
+    record Partial(Atom source, List<Literal> rest, int depth) {}
+    Atom whole = names.whole(relation);
+    var open = new ArrayDeque<>(List.of(new Partial(whole, List.of(), 0)));
+    var found = new ArrayList<StreamSelection>();
+    while (open.poll() instanceof Partial(Atom atom, List<Literal> rest, int depth)) {
       String name = atom.relation();
+      if (names.isStream(name)) {
+        found.add(
+            new StreamSelection(
+                names.relation(name),
+                names.schema().streamNumber(name),
+                whole.arguments(),
+                atom,
+                rest));
+        continue;
+      }
       List<Step> rules = atDepots.stream().filter(s -> s.head().relation().equals(name)).toList();
       if (depth > atDepots.size()
-          || rules.size() != 1
-          || !(rules.getFirst() instanceof Step.Join(Atom derived, List<Literal> body))) {
-        return Optional.empty();
+          || rules.isEmpty()
+          || found.size() + open.size() + rules.size() > maxAlternatives) {
+        return List.of();
       }
-      List<Literal> unfolded = unfold(atom, derived.arguments(), body, names);
-      List<Literal> changing = unfolded.stream().filter(one -> !feeds.fixed(one)).toList();
-      if (changing.size() != 1 || !(changing.getFirst() instanceof Atom source)) {
-        return Optional.empty();
+      for (Step rule : rules) {
+        List<Literal> unfolded =
+            rule instanceof Step.Join(Atom derived, List<Literal> body)
+                ? unfold(atom, derived.arguments(), body, names)
+                : List.of();
+        List<Literal> changing = unfolded.stream().filter(one -> !feeds.fixed(one)).toList();
+        if (changing.size() != 1 || !(changing.getFirst() instanceof Atom source)) {
+          return List.of();
+        }
+        open.add(
+            new Partial(
+                source,
+                Stream.concat(rest.stream(), unfolded.stream().filter(feeds::fixed)).toList(),
+                depth + 1));
       }
-      unfolded.stream().filter(feeds::fixed).forEach(rest::add);
-      atom = source;
     }
-    var selection =
-        new StreamSelection(
-            names.relation(atom.relation()),
-            names.schema().streamNumber(atom.relation()),
-            head,
-            atom,
-            List.copyOf(rest));
-    return Optional.of(selection).filter(StreamSelection::isPublic);
+    return found.stream().allMatch(StreamSelection::isPublic) ? found : List.of();
   }
 
   /** The relation's columns that are columns of the fact, likeliest to name a thing first. */

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.plan;
 
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
 
 /**
@@ -37,4 +39,15 @@ public sealed interface Compaction {
    *     every derivation that uses them has been made.
    */
   record Recomputed(String relation, List<String> tables) implements Compaction {}
+
+  /**
+   * The plan's steps, in this stage and later ones, want only a few tuples of each group: enough to
+   * reach a threshold, and those at which some terms are least or greatest. So the others need not
+   * be derived. All terms are over the {@linkplain Table#row row} of the relation.
+   *
+   * @param enough so many different tuples of a group have the effect of any more
+   */
+  record Summarized(
+      String relation, List<Variable> group, long enough, List<Term> least, List<Term> greatest)
+      implements Compaction {}
 }

@@ -1,8 +1,12 @@
 package dev.tallymark.analyzer.rewrite;
 
+import static dev.tallymark.analyzer.rewrite.Points.isExtreme;
+
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
@@ -24,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Has each depot fold its own facts, and the shard fold the depots' results (I5). A partial result
@@ -39,16 +44,25 @@ public final class PartialAggregates {
   private final List<Clause> clauses = new ArrayList<>();
   private final Map<Point, Point> written;
 
-  private PartialAggregates(Draft draft, Analysis analysis, Namespace names) {
+  /** The aggregates that the shards make from rows which they have anyway. */
+  private final Predicate<Aggregate> isLeftWhole;
+
+  private PartialAggregates(Draft draft, Analysis analysis, Layout layout, Namespace names) {
     this.draft = draft;
     this.analysis = analysis;
     this.names = names;
     this.homes = draft.homes(analysis.needs(), names);
     this.written = new HashMap<>(draft.written());
+    if (layout instanceof Layout.Fleet fleet && fleet.localWork() == LocalWork.ALL_ON_SHARDS) {
+      var narrowness = new Narrowness(homes.feeds(), names);
+      isLeftWhole = aggregate -> isExtreme(aggregate) || narrowness.isNarrow(aggregate.body());
+    } else {
+      isLeftWhole = _ -> false;
+    }
   }
 
-  public static Draft apply(Draft draft, Analysis analysis, Namespace names) {
-    var pass = new PartialAggregates(draft, analysis, names);
+  public static Draft apply(Draft draft, Analysis analysis, Layout layout, Namespace names) {
+    var pass = new PartialAggregates(draft, analysis, layout, names);
     draft.clauses().forEach(pass::rewrite);
     return new Draft(pass.clauses, draft.ranks(), pass.written);
   }
@@ -60,6 +74,7 @@ public final class PartialAggregates {
       if (!local
           && literal instanceof Aggregate aggregate
           && aggregate.fold().isDistributive()
+          && !isLeftWhole.test(aggregate)
           && !StreamThresholds.streams(aggregate, clause, analysis)
           && !(isExtreme(aggregate) && savesNothing(aggregate, clause))) {
         body.add(split(clause, aggregate).orElse(aggregate));
@@ -68,10 +83,6 @@ public final class PartialAggregates {
       }
     }
     clauses.add(clause.part(clause.rule().head(), body));
-  }
-
-  private static boolean isExtreme(Aggregate aggregate) {
-    return aggregate.fold() == Literal.Fold.MIN || aggregate.fold() == Literal.Fold.MAX;
   }
 
   /** Where the rule looks for the rows at which the extreme is reached, they all travel anyway. */

@@ -15,11 +15,15 @@ public final class Points {
 
   /** The variables whose distinct bindings change the result. None do for a minimum or maximum. */
   public static List<Variable> counted(Literal.Point point) {
-    return point instanceof Aggregate aggregate
-            && aggregate.fold() != Literal.Fold.MIN
-            && aggregate.fold() != Literal.Fold.MAX
+    return point instanceof Aggregate aggregate && !isExtreme(aggregate)
         ? aggregate.over()
         : List.of();
+  }
+
+  /** Whether it is a minimum or a maximum. */
+  public static boolean isExtreme(Literal.Point point) {
+    return point instanceof Aggregate aggregate
+        && (aggregate.fold() == Literal.Fold.MIN || aggregate.fold() == Literal.Fold.MAX);
   }
 
   /** The variables that the point takes from outside, and those of its target. */

@@ -134,6 +134,23 @@ class StoreReadsTest {
     assertThat(outline.remainder()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(r, m) :- tick(1h, w), route_stop(r, _), m = min x - t : { scan{route: r, at: t, due: x}, w <= t, t < w + 1h }.",
+        "out(d, m) :- tick(1h, w), region(d, _), m = max t : { scan{depot: d, at: t}, w <= t, t < w + 1h }.",
+        "out(g, w) :- tick(1h, w), region(_, g), !{ region(d, g), scan{depot: d, at: t}, w <= t, t < w + 1h }.",
+        """
+        .decl sent(p: symbol, d: symbol, w: time)
+        sent(p, d, w) :- dispatch{parcel: p, depot: d, at: t}, w = bucket(t, 1h).
+        out(d, w) :- sent(_, d, w), count : { sent(_, d, w) } >= 20."""
+      })
+  void aBroadExtremeOrThresholdTakesAFewRowsOfEachGroup(String rules) {
+    aSelectionCanAskNothingOfTheDepots(rules);
+    assertThat(reads(plan(OUT + rules, LocalWork.ALL_ON_SHARDS, StartPoint.at(NOW))))
+        .allMatch(read -> read.summary().isPresent());
+  }
+
   @Test
   void aTestOfAPrivateColumnStaysAtTheDepots() {
     assertThat(

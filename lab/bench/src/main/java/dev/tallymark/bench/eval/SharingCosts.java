@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -59,7 +60,8 @@ import org.jspecify.annotations.Nullable;
  * FOLDER:PATTERN}, for the files {@code NAME_SHAPE.dl} there whose shapes match. With {@code hot},
  * one parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of
  * the hours does, so that what comes before is their backfill. With {@code shards}, the work of
- * single depots is planned on the shards, and with {@code all} their plain selections too.
+ * single depots is planned on the shards, and with {@code all} their plain selections too. With
+ * {@code chosen}, each program gets the plan that a fleet of the target's size would choose.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
  * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours,
@@ -108,17 +110,23 @@ public final class SharingCosts {
     Genesis genesis = genesis(northgate, new Traffic(profile));
     long end = Long.parseLong(arguments[4]) * HOUR;
     var start = flags.contains("start") ? StartPoint.at(end - end / 6) : StartPoint.BEGINNING;
-    var layout =
-        new Layout.Fleet(
-            SHARDS,
-            flags.contains("all")
-                ? LocalWork.ALL_ON_SHARDS
-                : flags.contains("shards") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS);
+    LocalWork asked =
+        flags.contains("all")
+            ? LocalWork.ALL_ON_SHARDS
+            : flags.contains("shards") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS;
+    Optional<BurstPlanner> fleet =
+        flags.contains("chosen") ? Optional.of(new BurstPlanner(genesis, start)) : Optional.empty();
     var programs = new ArrayList<Planned>();
-    sources(northgate, arguments[1], profile)
-        .limit(Integer.parseInt(arguments[2]))
-        .forEach(
-            source -> programs.add(planned(programs.size() + 1, source, start, layout, genesis)));
+    for (Source source :
+        sources(northgate, arguments[1], profile).limit(Integer.parseInt(arguments[2])).toList()) {
+      LocalWork where =
+          fleet
+              .flatMap(planner -> planner.deploy(source))
+              .map(BurstPlanner.Chosen::where)
+              .orElse(asked);
+      programs.add(
+          planned(programs.size() + 1, source, start, new Layout.Fleet(SHARDS, where), genesis));
+    }
     var costs = new SharingCosts(genesis.schema());
     for (Planned planned : programs) {
       costs.tenants.add(

@@ -78,6 +78,43 @@ public final class Variants {
           late(p, t) :- move{parcel: p, next: "d001", at: t}, !{ pack{item: p, at: u}, t < u, u <= t + # }.
           out(p, u) :- late(p, t), scan{parcel: p, at: u}, t - 4 < u, u < t + 20.""");
 
+  /** Selections of which a few tuples of each group are enough, and some that only look so. */
+  public static final List<String> SUMMARIES =
+      List.of(
+          "out(d, m) :- scan{depot: d, at: s}, w = bucket(s, 4), m = min x - t : { scan{depot: d, at: t, due: x}, w <= t, t < w + 4, x != # }.",
+          "out(g, m) :- move{at: s}, w = bucket(s, 8), region(_, g), m = max t : { scan{depot: d, at: t, due: x}, region(d, g), x % 3 != 1, w <= t, t < w + 8 }.",
+          "out(\"any\", m) :- move{at: s}, w = bucket(s, 8), m = max 60 / (x - t) : { scan{at: t, due: x}, w <= t, t < w + 8 }.",
+          "out(e, w) :- move{depot: d, next: e, at: t}, (d != e; t > #), w = bucket(t, 2 + #).",
+          "out(c, w) :- pack{container: c, at: t}, w = bucket(t, 2 + #).",
+          """
+    .decl slack(d: symbol, w: time, m: time)
+    slack(d, w, x - t) :- scan{depot: d, at: t, due: x}, w = bucket(t, 2 + #).
+    out(d, 100 * w + high - low) :- slack(d, w, _), low = min m : { slack(d, w, m) }, high = max m : { slack(_, w, m) }.""",
+          """
+    .decl slack(d: symbol, w: time, m: time)
+    slack(d, w, x - t) :- scan{depot: d, at: t, due: x}, w = bucket(t, 2 + #).
+    out(d, 100 * w + low) :- slack(d, w, k), low = min m : { slack(d, w, m), m > k }.""",
+          """
+    .decl sent(p: symbol, e: symbol, w: time)
+    sent(p, e, w) :- move{parcel: p, next: e, at: t}, w = bucket(t, 4 + #).
+    out(e, w) :- sent(_, e, w), count : { sent(_, e, w) } >= 2.
+    out(e, w + 1) :- sent(_, e, w), count : { sent(_, e, w) } > 2.""",
+          """
+    .decl seen(p: symbol, g: symbol, w: time)
+    seen(p, g, w) :- scan{parcel: p, depot: d, at: t}, region(d, g), w = bucket(t, 4 + #).
+    seen(p, d, w) :- pack{item: p, depot: d, at: t}, w = bucket(t, 4 + #).
+    out(g, w) :- seen(_, g, w), count : { seen(_, g, w) } >= 3.""",
+          """
+    .decl spare(p: symbol, w: time, m: time)
+    spare(p, w, x - t) :- scan{parcel: p, depot: "d000", at: t, due: x}, w = bucket(t, 2 + #).
+    out("sum", 100 * w + n) :- spare(_, w, _), n = sum m : { spare(_, w, m) }.""",
+          "out(d, t) :- scan{depot: d, at: t, due: x}, t > x, !{ out(d, u), t - # <= u, u < t }.",
+          """
+    .state packed(parcel: symbol)
+    +packed(p) @ t :- pack{item: p, at: t}.
+    -packed(p) @ t :- move{parcel: p, at: t}.
+    out(p, t) :- scan{parcel: p, depot: "d001", at: t}, packed(p) @ t, t > #.""");
+
   /** What the planner rewrites so that it can be read from arrangements, if rows may leave. */
   public static final List<String> BY_KEYS =
       List.of(

@@ -111,6 +111,17 @@ class ArrangementsTest {
     trials(20, DRAWN, LocalWork.ALL_ON_SHARDS, SharedTwinTrial::runWithEarlyRefutations);
   }
 
+  @Test
+  void selectionsOfWhichAFewRowsOfEachGroupAreEnough() {
+    List<SharedTwinTrial.Use> uses =
+        trials(
+            120,
+            random -> written(Variants.SUMMARIES, random),
+            LocalWork.ALL_ON_SHARDS,
+            SharedTwinTrial::runWithEarlyRefutations);
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
   private static void offloaded(List<String> shapes) {
     List<SharedTwinTrial.Use> uses =
         trials(60, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::run);

@@ -2,11 +2,11 @@ package dev.tallymark.engine.arrange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.storage.row.Symbols;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.Set;
 
 /** A term that is evaluated for all the selected rows of a batch at once. */
@@ -135,15 +135,7 @@ sealed interface BatchExpression {
   /** A function of two signed integers. */
   record Arithmetic(Functor functor, BatchExpression left, BatchExpression right)
       implements BatchExpression {
-    static final Set<Functor> SUPPORTED =
-        EnumSet.of(
-            Functor.ADD,
-            Functor.SUBTRACT,
-            Functor.MULTIPLY,
-            Functor.DIVIDE,
-            Functor.MIN,
-            Functor.MAX,
-            Functor.BUCKET);
+    static final Set<Functor> SUPPORTED = RowSummary.ARITHMETIC;
 
     @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {

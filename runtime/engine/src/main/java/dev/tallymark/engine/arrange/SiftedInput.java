@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class SiftedInput extends ArrangedInput {
   private @Nullable TriggerCursor eagerCursor;
 
   private @Nullable JoinedKeys joinedKeys;
+  private @Nullable SummarySift summary;
   private DueRows dueRows;
 
   /** The time of day affects only how early rows are sifted. */
@@ -108,6 +110,7 @@ final class SiftedInput extends ArrangedInput {
   @Override
   long bytes() {
     return (joinedKeys == null ? 0 : joinedKeys.bytes())
+        + (summary == null ? 0 : summary.bytes())
         + (cursor == null ? 0 : cursor.bytes())
         + (eagerCursor == null ? 0 : eagerCursor.bytes());
   }
@@ -125,6 +128,7 @@ final class SiftedInput extends ArrangedInput {
   @Override
   void open() {
     close();
+    summary = read.summary().map(wanted -> new SummarySift(wanted, table)).orElse(null);
     List<Trigger> plain = triggers(false);
     if (read.variableWait().isPresent()) {
       cursor = cursorByDeadline(false, lookaheadMillis() / 4);
@@ -217,10 +221,11 @@ final class SiftedInput extends ArrangedInput {
     boolean eager = eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER);
     TriggerCursor next = eager ? eagerCursor : cursor;
     long through = eager ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
+    LongPredicate handOver = position -> survivors.take(read.relation(), tupleAt(position));
     return next == null
         ? 0
         : next.siftNext(
-            batch, through, position -> survivors.take(read.relation(), tupleAt(position)));
+            batch, through, summary == null ? handOver : summary.before(handOver, batch));
   }
 
   @Override

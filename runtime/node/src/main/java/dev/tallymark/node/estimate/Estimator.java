@@ -24,6 +24,7 @@ import dev.tallymark.node.fleet.Genesis;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,7 +70,10 @@ public final class Estimator {
   private final InputStatistics inputs;
   private final PlanRates rates;
   private final List<Kept> kept = new ArrayList<>();
-  private final Map<String, Double> factsToRead = new TreeMap<>();
+  private final Map<String, Double> factsToRead = new LinkedHashMap<>();
+
+  /** Only a few tuples of each group of these relations are derived. */
+  private final Set<String> summarized = new HashSet<>();
 
   /** How many days after its own time a relation's row is derived, having waited for a need. */
   private final Map<String, Double> derivedAfter = new TreeMap<>();
@@ -104,7 +108,7 @@ public final class Estimator {
         inputs
             .storedFrom(stream.name(), lookBack.earliest())
             .forEach((depot, facts) -> factsToRead.merge(depot, facts, Double::sum));
-        double perDay = inputs.rateOf(stream, _ -> true).likely();
+        double perDay = inputs.rateOf(stream, Optional.empty()).likely();
         double used = sum(inputs.storedFrom(stream.name(), from));
         historyDays = Math.max(historyDays, perDay == 0 ? 0 : used / perDay);
       }
@@ -129,6 +133,7 @@ public final class Estimator {
     // A count that is folded from an arrangement needs a window of rows there, and none of its own.
     Set<String> folded = new HashSet<>();
     for (ArrangedRead read : ArrangedReads.of(genesis.schema(), stage)) {
+      read.summary().ifPresent(summary -> summarized.add(summary.relation()));
       if (read.count().isPresent()) {
         read.count().get().replaced().forEach(step -> folded.add(step.head().relation()));
         keep(
@@ -147,9 +152,10 @@ public final class Estimator {
         Steps.atoms(step).forEach(atom -> reduced.add(atom.relation()));
       }
     }
-    Set<String> capped = new HashSet<>();
+    Set<String> capped = new HashSet<>(summarized);
     for (Compaction compaction : stage.compactions()) {
       switch (compaction) {
+        case Compaction.Summarized _ -> {}
         case Compaction.Recent recent -> capped.add(recent.relation());
         case Compaction.Superseded superseded -> reduced.add(superseded.relation());
         case Compaction.Recomputed recomputed -> capped.addAll(recomputed.tables());
@@ -199,7 +205,7 @@ public final class Estimator {
     double days = Math.max(0, until - derivedAfter.getOrDefault(relation.name(), 0.0));
     Optional<RowRate> known =
         relation.kind() instanceof Relation.Stream
-            ? Optional.of(inputs.rateOf(relation, _ -> true))
+            ? Optional.of(inputs.rateOf(relation, Optional.empty()))
             : rates.of(relation.name());
     known.ifPresent(
         rate -> {

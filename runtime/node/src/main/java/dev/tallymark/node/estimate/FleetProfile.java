@@ -46,6 +46,14 @@ public record FleetProfile(
         .sum();
   }
 
+  long factsStored(int stream) {
+    return depots.values().stream()
+        .flatMap(depot -> depot.streams().stream())
+        .filter(profile -> profile.stream() == stream)
+        .mapToLong(StreamProfile::stored)
+        .sum();
+  }
+
   /** The latest clock of the median depot, so that one scanner in the future does not move it. */
   long present() {
     long[] latest =

@@ -13,11 +13,11 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -33,20 +33,24 @@ final class InputStatistics {
   private record Lookup(String relation, List<Term> constants, int column) {}
 
   private final Genesis genesis;
-  private final Map<Integer, SortedMap<String, StreamProfile>> byStream = new HashMap<>();
+  private final FleetProfile fleet;
+  private final Map<List<Object>, RowRate> rates = new HashMap<>();
+  private final Map<Integer, Map<String, StreamProfile>> byStream = new HashMap<>();
   private final Map<Lookup, Set<Object>> lookups = new HashMap<>();
 
   InputStatistics(Genesis genesis, FleetProfile fleet) {
     this.genesis = genesis;
-    fleet
-        .depots()
-        .forEach(
-            (depot, profile) ->
-                profile.streams().forEach(stream -> reports(stream.stream()).put(depot, stream)));
+    this.fleet = fleet;
   }
 
-  /** The facts of a stream at some of the depots. */
-  RowRate rateOf(Relation stream, Predicate<String> depots) {
+  /** The facts of a stream at some of the depots, or else at all. */
+  RowRate rateOf(Relation stream, Optional<Set<Object>> depots) {
+    return rates.computeIfAbsent(
+        List.of(stream.name(), depots),
+        _ -> measure(stream, depot -> depots.isEmpty() || depots.get().contains(depot)));
+  }
+
+  private RowRate measure(Relation stream, Predicate<String> depots) {
     List<StreamProfile> chosen =
         reports(genesis.schema().streamNumber(stream.name())).entrySet().stream()
             .filter(report -> depots.test(report.getKey()))
@@ -65,7 +69,7 @@ final class InputStatistics {
 
   /** For each depot, how many of its stored facts of the stream have a clock from a time on. */
   Map<String, Double> storedFrom(String stream, long from) {
-    var facts = new TreeMap<String, Double>();
+    var facts = new LinkedHashMap<String, Double>();
     reports(genesis.schema().streamNumber(stream))
         .forEach(
             (depot, report) -> {
@@ -143,7 +147,23 @@ final class InputStatistics {
     return most;
   }
 
-  private SortedMap<String, StreamProfile> reports(int stream) {
-    return byStream.computeIfAbsent(stream, _ -> new TreeMap<>());
+  private Map<String, StreamProfile> reports(int stream) {
+    return byStream.computeIfAbsent(
+        stream,
+        _ -> {
+          var reports =
+              LinkedHashMap.<String, StreamProfile>newLinkedHashMap(fleet.depots().size());
+          fleet
+              .depots()
+              .forEach(
+                  (depot, profile) -> {
+                    for (StreamProfile report : profile.streams()) {
+                      if (report.stream() == stream) {
+                        reports.put(depot, report);
+                      }
+                    }
+                  });
+          return reports;
+        });
   }
 }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Estimates the rows that one rule derives, by the usual assumptions of query optimizers: values
@@ -91,24 +90,24 @@ final class RuleRate {
     };
   }
 
-  private Predicate<String> depotsNamedBy(Term owner) {
+  private Optional<Set<Object>> depotsNamedBy(Term owner) {
     if (owner instanceof Term.Symbol(String name)) {
-      return name::equals;
+      return Optional.of(Set.of(name));
     }
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Comparison(var operator, var left, Term.Symbol name, _)
           && operator == Literal.Operator.EQUAL
           && left.equals(owner)) {
         applied.add(literal);
-        return name.value()::equals;
+        return Optional.of(Set.of(name.value()));
       }
       if (literal instanceof Literal.Atom atom
           && isStatic(atom)
           && atom.arguments().contains(owner)) {
-        return inputs.values(atom, atom.arguments().indexOf(owner))::contains;
+        return Optional.of(inputs.values(atom, atom.arguments().indexOf(owner)));
       }
     }
-    return _ -> true;
+    return Optional.empty();
   }
 
   private void bind(Literal.Atom atom, RowRate rate) {
