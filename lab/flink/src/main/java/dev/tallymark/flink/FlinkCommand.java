@@ -4,6 +4,7 @@ import dev.tallymark.bench.run.Crowd;
 import dev.tallymark.bench.run.History;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Pauses;
+import dev.tallymark.bench.run.Peak;
 import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.RivalBench;
 import dev.tallymark.bench.run.Settings;
@@ -143,7 +144,7 @@ final class FlinkCommand implements Callable<Integer> {
             0,
             new History(from, millis, 0, sample),
             speed == 1,
-            1,
+            Peak.NONE,
             0);
     Path directory = Files.createTempDirectory("tallymark-flink-");
     boolean right = false;

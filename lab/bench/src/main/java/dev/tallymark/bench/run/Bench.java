@@ -109,8 +109,8 @@ public final class Bench {
       Timetable.sleepUntil(timetable.second(HANDED_OVER));
     }
     BurstReport burst = deployAndBackfill(playing);
-    List<EarlierRuns.Layer> peak = addPeak();
     timetable.warmUp();
+    Future<List<EarlierRuns.Layer>> peak = beside.submit(this::addPeak);
     System.err.println("measuring from " + Instant.ofEpochMilli(timetable.measuredFrom() / 1000));
 
     // A reading costs each node more than a close does, so neither falls in the measured time.
@@ -138,7 +138,7 @@ public final class Bench {
     long end = timetable.eventTime(Math.min(Timetable.now(), timetable.lastUpload()));
     earlierRuns.add(
         new EarlierRuns.Played(
-            peak.stream().map(layer -> layer.endingAt(end)).toList(),
+            peak.get().stream().map(layer -> layer.endingAt(end)).toList(),
             end,
             through + settings.profile().disorder() + 1));
     await("last acks", Timetable.now() + DRAIN, () -> run.totals().open().sum() == 0);
@@ -239,9 +239,10 @@ public final class Bench {
         fleet);
   }
 
-  private List<EarlierRuns.Layer> addPeak() {
+  private List<EarlierRuns.Layer> addPeak() throws InterruptedException {
+    Timetable.sleepUntil(settings.peak().start(timetable));
     var layers = new ArrayList<EarlierRuns.Layer>();
-    for (int number = 1; number < settings.peak(); number++) {
+    for (int number = 1; number < settings.peak().times(); number++) {
       long from = timetable.eventTime(Timetable.now() + 3 * Timetable.SECOND);
       layers.add(new EarlierRuns.Layer(number, from, Long.MAX_VALUE));
       Traffic more = layers.getLast().traffic(settings.profile());
@@ -309,11 +310,17 @@ public final class Bench {
             .filter(one -> one.role() == Analyst.Role.NAMED)
             .map(this::lagOf)
             .collect(Collectors.joining(", ")));
+    if (!lagging.isEmpty()) {
+      System.err.println("  behind: " + BurstReport.countByShape(lagging.stream()));
+    }
     waits
         .progress()
         .forEach(
             (group, spread) ->
                 System.err.println(Report.row("  so far, progress: " + group, spread)));
+    waits
+        .takeRecentProgress()
+        .forEach((group, spread) -> System.err.println(Report.row("  lately: " + group, spread)));
   }
 
   private String lagOf(Analyst analyst) {

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the first programs cost the fleet, from the first deploy until all were live or the run's
@@ -45,9 +46,7 @@ public record BurstReport(
                     Math::max));
     return new BurstReport(
         (double) (ended - begun) / Timetable.SECOND,
-        programs.stream()
-            .filter(one -> one.live().isEmpty())
-            .collect(groupingBy(BurstReport::shapeOf, TreeMap::new, counting())),
+        countByShape(programs.stream().filter(one -> one.live().isEmpty())),
         liveAt.entrySet().stream()
             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
             .limit(SHAPES_SHOWN)
@@ -56,6 +55,10 @@ public record BurstReport(
         after.growthSince(before, "cpu_ms", atHub),
         after.growthSince(before, "cpu_ms", Cluster.Node::isTally),
         after.growthSince(before, "bytes_off_site", atHub));
+  }
+
+  static Map<String, Long> countByShape(Stream<Analyst> programs) {
+    return programs.collect(groupingBy(BurstReport::shapeOf, TreeMap::new, counting()));
   }
 
   private static String shapeOf(Analyst analyst) {

@@ -139,7 +139,7 @@ public record Report(
                 tallies,
                 shards,
                 settings.seed(),
-                settings.rate() * settings.peak(),
+                settings.rate() * settings.peak().times(),
                 ingest.factsPerSecond,
                 settings.seconds()));
     lines.add(

@@ -48,7 +48,9 @@ final class Sample {
     traffic = new Traffic(profile);
     long facts =
         profile.factsPerHour() * settings.history().millis() / 3_600_000
-            + settings.rate() * settings.peak() * (settings.warmupSeconds() + settings.seconds());
+            + settings.rate()
+                * settings.peak().times()
+                * (settings.warmupSeconds() + settings.seconds());
     oneIn =
         settings.history().sampleOneIn() > 0
             ? settings.history().sampleOneIn()

@@ -14,7 +14,6 @@ import java.util.Optional;
  * @param incidents what is done to nodes during the measured seconds
  * @param watchSeconds between readings of memory and disk, or 0 for none
  * @param wallClock whether event time is the time of day, and depots close by their own clocks
- * @param peak from the warm-up on, the traffic is this many times the rate
  * @param patienceSeconds how long the programs may take to be live, before the warm-up starts
  *     anyway
  */
@@ -36,7 +35,7 @@ public record Settings(
     int watchSeconds,
     History history,
     boolean wallClock,
-    int peak,
+    Peak peak,
     int patienceSeconds) {
   /** What a depot allows by default. */
   static final long ALLOWANCE_MILLIS = 5_000;
@@ -74,13 +73,13 @@ public record Settings(
         0,
         History.NONE,
         false,
-        1,
+        Peak.NONE,
         0);
   }
 
   /** How many threads send for the depots. */
   public int senders() {
-    long wanted = Math.max(depots / 20, rate * peak / 100_000);
+    long wanted = Math.max(depots / 20, rate * peak.times() / 100_000);
     return Math.clamp(wanted, 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
   }
 

@@ -23,6 +23,7 @@ final class WaitRecorder implements Analyst.Observer {
   private final Map<String, Waits> named = new ConcurrentHashMap<>();
   private final Map<String, Waits> groups = new ConcurrentHashMap<>();
   private final Map<String, Latency> progress = new ConcurrentHashMap<>();
+  private final Map<String, Latency> recentProgress = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> answersByShape = new ConcurrentHashMap<>();
   private final LongAdder answers = new LongAdder();
   private volatile long intrusionEnded = Long.MAX_VALUE;
@@ -98,6 +99,13 @@ final class WaitRecorder implements Analyst.Observer {
     return summed(progress, Latency::spread);
   }
 
+  /** Of the progress that has come since the last call. */
+  Map<String, Report.Spread> takeRecentProgress() {
+    Map<String, Report.Spread> spreads = summed(recentProgress, Latency::spread);
+    recentProgress.clear();
+    return spreads;
+  }
+
   Map<String, Long> answersByShape() {
     return summed(answersByShape, LongAdder::sum);
   }
@@ -110,7 +118,7 @@ final class WaitRecorder implements Analyst.Observer {
     if (!isTimed(analyst, due)) {
       return;
     }
-    String group = groupOf(analyst);
+    String group = groupAt(analyst, due);
     if (analyst.role() == Analyst.Role.NAMED) {
       of(analyst).add(answer);
     } else {
@@ -136,7 +144,8 @@ final class WaitRecorder implements Analyst.Observer {
     for (long close = first; close <= last; close++) {
       long due = timetable.second(close);
       if (timetable.measures(due) && isTimed(analyst, due)) {
-        progress.computeIfAbsent(groupOf(analyst), _ -> new Latency()).add(arrival - due);
+        progress.computeIfAbsent(groupAt(analyst, due), _ -> new Latency()).add(arrival - due);
+        recentProgress.computeIfAbsent(groupOf(analyst), _ -> new Latency()).add(arrival - due);
       }
     }
   }
@@ -152,6 +161,12 @@ final class WaitRecorder implements Analyst.Observer {
 
   private Waits waits(String group, String kind) {
     return groups.computeIfAbsent(group, _ -> new Waits(run, kind, timetable::measures));
+  }
+
+  private String groupAt(Analyst analyst, long due) {
+    return run.settings().peak().isTimedApartAt(due, timetable)
+        ? groupOf(analyst) + " at the peak"
+        : groupOf(analyst);
   }
 
   private static String groupOf(Analyst analyst) {

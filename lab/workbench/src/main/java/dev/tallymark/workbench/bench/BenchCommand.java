@@ -8,6 +8,7 @@ import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Loader;
 import dev.tallymark.bench.run.Outage;
 import dev.tallymark.bench.run.Pauses;
+import dev.tallymark.bench.run.Peak;
 import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.Settings;
 import dev.tallymark.bench.run.Workload;
@@ -75,6 +76,12 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--peak", description = "From the warm-up on, there are this many times as many.")
   private int peak = 1;
+
+  @Option(
+      names = "--peak-after",
+      paramLabel = "SECONDS",
+      description = "The peak begins at this measured second, and its waits are reported apart.")
+  private int peakAfter;
 
   @Option(
       names = "--patience",
@@ -243,6 +250,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (peak < 1 || peak > MAX_PEAK) {
       throw new IllegalArgumentException("--peak is from 1 to " + MAX_PEAK);
     }
+    if (peakAfter < 0 || peakAfter >= seconds) {
+      throw new IllegalArgumentException("--peak-after is one of the measured --seconds");
+    }
     return new Settings(
         load.seedOrNew(),
         depots,
@@ -264,7 +274,7 @@ public final class BenchCommand implements Callable<Integer> {
         watch,
         history.history(speed == 1, load.existing != null && !onlyPauses),
         speed == 1,
-        peak,
+        new Peak(peak, peakAfter),
         patience);
   }
 
