@@ -9,7 +9,7 @@ import dev.tallymark.node.link.LinkText;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** Watches the network and the tally nodes' disks for private values (I1). */
+/** Watches the network and the tally nodes' disks for private values, and the orders for unread ones (I1). */
 final class Residency {
   private static final byte[] SECRET = Workload.SECRET.getBytes(UTF_8);
 
@@ -22,7 +22,7 @@ final class Residency {
         : new byte[0];
   }
 
-  static void watch(Cluster cluster) {
+  static OrderedRows watch(Cluster cluster) {
     cluster
         .world()
         .network()
@@ -36,9 +36,7 @@ final class Residency {
                     message.from(),
                     message.to(),
                     message.topic());
-              }
-            });
-  }
+              } }); return new OrderedRows(cluster); }
 
   /** Of a tally node. */
   static void checkWritten(Batch batch) {

@@ -127,7 +127,7 @@ public final class Simulation {
 
   private void play() {
     tell(shape + ", " + cluster.genesis().fleet().retention());
-    Residency.watch(cluster);
+    OrderedRows orderedRows = Residency.watch(cluster);
     var ledgers = new Ledgers(cluster);
     cluster.machines().forEach(machine -> world.after(dice.upToOneOf(0, 300), machine::start));
     cluster.depots().values().forEach(this::open);
@@ -170,10 +170,13 @@ public final class Simulation {
     drills.silence().ifPresent(this::demandAnswersDuring);
     drills.rollback().ifPresent(rollback -> loseChanges(rollback, losses));
     drills.oldMachines().ifPresent(this::putSiteBack);
+    awaitEveryCall();
+    orderedRows.noteCalm();
     recover();
     losses.checkNothingElseWasLost();
     fileFaults.checkNoOtherFileWasMissed();
     closeAndAwaitProgress();
+    await("only the values that a program reads leave a depot", 0, orderedRows::unneeded);
     tell("closing for ever");
     loseTheLastSeals();
     closeAll(Time.FOR_EVER);

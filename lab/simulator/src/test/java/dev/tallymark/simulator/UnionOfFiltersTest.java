@@ -30,6 +30,12 @@ class UnionOfFiltersTest {
       last(p) :- scan{parcel: p, at: t, %1$s}, !{ scan{parcel: p, at: u, %1$s}, t < u, u <= t + 100h }.
       """;
 
+  private static final String WITH_ROUTE =
+      """
+      .decl last(parcel: symbol, route: symbol) .output last
+      last(p, r) :- scan{parcel: p, at: t, route: r, %1$s}, !{ scan{parcel: p, at: u, %1$s}, t < u, u <= t + 100h }.
+      """;
+
   private static final List<String> STATUSES = List.of("a", "b", "c", "d");
   private static final int EACH = HOURS / STATUSES.size();
 
@@ -126,6 +132,45 @@ class UnionOfFiltersTest {
     closeAll();
 
     assertThat(fleet.answers("t0", again)).hasSize(HOURS + 1).contains(List.of("meanwhile", "r"));
+  }
+
+  @Test
+  void aRowLosesTheColumnOfARemovedReaderThoughOtherRowsKeepIt() {
+    Deployment ofA = deploy("a", WITH_ROUTE.formatted("status: \"a\""), 0);
+    Deployment removed = deploy("b", WITH_ROUTE.formatted("status: \"b\""), 0);
+    Deployment ofB = ofStatus("b");
+    remove(removed);
+    sent.clear();
+
+    STATUSES.forEach(status -> fleet.scan("new " + status, "d000", 90 * HOUR, status));
+    fleet.settle();
+
+    assertThat(rowsSent().map(rows -> Values.decode(rows.rows())))
+        .containsExactly(
+            List.of("new a", 90 * HOUR, "r", "a"), List.of("new b", 90 * HOUR, "", "b"));
+    Deployment again = deploy("again", WITH_ROUTE.formatted("status: \"b\""), 0);
+    closeAll();
+    assertThat(fleet.answers("t0", ofA)).hasSize(EACH + 1).contains(List.of("new a", "r"));
+    assertThat(fleet.answers("t0", ofB)).hasSize(EACH + 1);
+    assertThat(fleet.answers("t0", again)).hasSize(EACH + 1).contains(List.of("new b", "r"));
+  }
+
+  @Test
+  void narrowReadersThatOutlastABroadOneLoseEachOthersColumnsAndMatchNoBlank() {
+    Deployment broad = add("broad", "status: s, route: r", 0);
+    Deployment ofA = ofStatus("a");
+    Deployment withoutRoute = add("without_route", "route: \"\"", 0);
+    remove(broad);
+    sent.clear();
+
+    fleet.scan("new", "d000", 90 * HOUR, "a");
+    closeAll();
+
+    assertThat(rowsSent().map(rows -> Values.decode(rows.rows())))
+        .singleElement()
+        .satisfies(row -> assertThat(row).contains("new").doesNotContain("r"));
+    assertThat(fleet.answers("t0", ofA)).hasSize(EACH + 1);
+    assertThat(fleet.answers("t0", withoutRoute)).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
@@ -49,14 +50,12 @@ final class RowProjection implements Selector {
         var tests = new ArrayList<>(filter.equalities());
         tests.removeIf(new Equality(owner, depot)::equals);
         if (tests.stream().noneMatch(test -> test.column() == owner)) {
-          filters.add(
-              new Filter(
-                  List.copyOf(tests),
-                  filter.since() <= wanted.since() ? Time.NEVER : filter.since()));
+          long since = filter.since() <= wanted.since() ? Time.NEVER : filter.since();
+          filters.add(new Filter(List.copyOf(tests), since, filter.unread()));
         }
       }
-      var description =
-          new Description(wanted.spec(), Set.copyOf(filters), wanted.selection().blanks());
+      List<Object> blanks = wanted.selection().blanks(schema, wanted.spec());
+var description = new Description(wanted.spec(), Set.copyOf(filters), blanks);
       if (known.get(description) instanceof WeakReference<RowProjection> reference
           && reference.get() instanceof RowProjection same) {
         return same;
@@ -68,8 +67,23 @@ final class RowProjection implements Selector {
     }
   }
 
-  /** With only the filters that a fact of this depot can pass. */
-  private record Description(ArrangementSpec spec, Set<Filter> filters, List<Integer> blanks) {}
+  /** With only the filters that a fact of this depot can pass, and each column's blank. */
+  private record Description(ArrangementSpec spec, Set<Filter> filters, List<Object> blanks) {
+    boolean isAlwaysRead(int position) {
+      Predicate<Filter> reads = filter -> !filter.unread().contains(position);
+      return filters.stream().allMatch(reads)
+          || filters.stream().filter(filter -> filter.equalities().isEmpty()).anyMatch(reads);
+    }
+
+    /** Writes the value only for the facts of which some filter reads it (I1). */
+    Writer ifRead(int position, Writer value, Writer blank) {
+      if (isAlwaysRead(position)) {
+        return value;
+      }
+      RowMatcher readers = RowMatcher.reading(position, filters, column -> column);
+      return (fact, out) -> (fact.stored().passes(readers, 0) ? value : blank).write(fact, out);
+    }
+  }
 
   /** Writes one value of a row, or several that lie side by side in the fact. */
   private interface Writer {
@@ -98,10 +112,10 @@ final class RowProjection implements Selector {
     isKeyBlinded = isBlinded(columns.get(key));
     guard = commonGuard(spec.stream(), description.filters);
     matcher =
-        description.filters.contains(new Filter(List.of(), Time.NEVER))
+        description.filters.stream().anyMatch(one -> one.equalities().isEmpty() && one.since() == Time.NEVER)
             ? null
             : new RowMatcher(description.filters, column -> column);
-    writers = writersOf(spec, columns, description.blanks).toArray(Writer[]::new);
+    writers = writersOf(description, columns).toArray(Writer[]::new);
   }
 
   private static boolean isBlinded(Column column) {
@@ -121,17 +135,19 @@ final class RowProjection implements Selector {
     return new Guard(List.of(new Guard.Alternative(stream, conditions, List.of())));
   }
 
-  private static List<Writer> writersOf(
-      ArrangementSpec spec, List<Column> all, List<Integer> blanks) {
+  private static List<Writer> writersOf(Description description, List<Column> all) {
+    ArrangementSpec spec = description.spec;
     var writers = new ArrayList<Writer>();
     int runFirst = -1;
     int runEnd = -1;
     for (int at = 0; at < spec.columns().size(); at++) {
       int column = spec.columns().get(at);
-      if (blanks.contains(at)) {
-        writers.add(blank(all.get(column)));
-      } else if (isBlinded(all.get(column))) {
-        writers.add((fact, out) -> fact.writeToken(column, out));
+      if (isBlinded(all.get(column))) {
+        Writer token = (fact, out) -> fact.writeToken(column, out);
+        writers.add(description.ifRead(at, token, OutgoingFact::writeBlankToken));
+      } else if (!description.isAlwaysRead(at)) {
+        writers.add(
+            description.ifRead(at, copy(column, column + 1), constant(description.blanks.get(at))));
       } else {
         if (column == runEnd) {
           writers.removeLast();
@@ -139,26 +155,25 @@ final class RowProjection implements Selector {
           runFirst = column;
         }
         runEnd = column + 1;
-        int first = runFirst;
-        writers.add((fact, out) -> fact.stored().copy(first, column + 1, out));
+        writers.add(copy(runFirst, runEnd));
       }
     }
     for (int i = 0; i < spec.flags().size(); i++) {
       ValueFlag flag = spec.flags().get(i);
       byte[] text = flag.text().getBytes(UTF_8);
-      boolean isRead = !blanks.contains(spec.columns().size() + i);
-      writers.add(
-          (fact, out) -> Values.writeNumber(out, isRead && fact.stored().has(flag, text) ? 1 : 0));
+      Writer verdict = (fact, out) -> Values.writeNumber(out, fact.stored().has(flag, text) ? 1 : 0);
+      writers.add(description.ifRead(spec.columns().size() + i, verdict, constant(0L)));
     }
     return writers;
   }
 
-  private static Writer blank(Column column) {
-    if (isBlinded(column)) {
-      return OutgoingFact::writeBlankToken;
-    }
-    byte[] value = Values.encode(List.of(column.type() == Type.SYMBOL ? "" : (Object) 0L));
-    return (_, out) -> out.raw(value);
+  private static Writer copy(int first, int end) {
+    return (fact, out) -> fact.stored().copy(first, end, out);
+  }
+
+  private static Writer constant(Object value) {
+    byte[] encoded = Values.encode(List.of(value));
+    return (_, out) -> out.raw(encoded);
   }
 
   int stream() {

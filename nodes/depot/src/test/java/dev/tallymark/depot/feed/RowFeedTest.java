@@ -160,7 +160,7 @@ class RowFeedTest {
                       var filter =
                           new RowSelection.Filter(
                               List.of(new RowSelection.Equality(column, "x")), 0);
-                      var selection = new RowSelection(List.of(filter), List.of());
+                      var selection = new RowSelection(List.of(filter));
                       return new RowOrder.Wanted(0, spec, selection, 0, ProgramSet.NONE)
                           .isAllowedBy(schema);
                     }))

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import org.jspecify.annotations.Nullable;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
@@ -19,8 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>A stream and key has one <i>whole</i> arrangement while some table reads all its rows. Tables
  * with constants read that too, if it has their columns and their window. The others share a
- * <i>union</i> of their filters with those that read the same columns, and whose windows are about
- * as long.
+ * <i>union</i> of their filters with those whose windows are about as long. Outside a crowd they
+ * must also read the same columns, since only such unions can be merged later.
  *
  * <p>Once an arrangement is ordered it never gains a column or a row, since the facts behind it may
  * have expired. A table that needs more gets a new one: see {@link Gathering}, {@link Succession}
@@ -95,75 +96,105 @@ final class ArrangementChoice {
       long earliestKept) {
     long patience = patienceFor(filter.since());
     SharedArrangement open =
-        kin.reversed().stream()
+        kin.stream()
             .filter(
                 one ->
                     one.supply.phase == (patience > 0 ? Supply.Phase.GATHERING : Supply.Phase.DUE))
             .filter(one -> mayTake(one, read, filter))
-            .findFirst()
+            .max(
+                Comparator.comparing((SharedArrangement one) -> one.supply.filters().isWhole())
+                    .thenComparingLong(one -> one.id))
             .orElse(null);
-    var wanted =
-        new Filter(
-            filter.equalities(), Math.min(filter.since(), eldersSince(kin, filter, earliestKept)));
-    SharedArrangement chosen;
-    if (open != null && open.supply.hasValuesOf(read.spec())) {
-      chosen = open;
-      chosen.supply.add(wanted);
-      chosen.floor = Math.min(chosen.floor, wanted.since());
-    } else {
-      var filters = new ArrayList<>(List.of(wanted));
-      ArrangementSpec spec = unguarded(read.spec());
-      if (open != null) {
-        filters.addAll(open.supply.selection().filters());
-        spec = spec.withColumnsOf(open.supply.values());
-        open.supply.isSuperseded = true;
-      }
-      chosen = create(withColumnsOfOthers(spec, read, siblings, kin), filters);
-      chosen.windowMillis = open == null ? 0 : open.windowMillis;
-    }
+    long since = Math.min(filter.since(), eldersSince(kin, filter, earliestKept));
+    List<Demand> demands = new ArrayList<>();
+    tablesOfSameRows(read, siblings, kin).forEach(table -> demands.add(new Demand(table, since)));
+    SharedArrangement chosen =
+        open != null && open.spec().covers(read.spec()) ? open : create(demands, open);
     if (patience > 0) {
       gathering.widened(chosen, open == null ? chosen : open, patience);
     } else {
       gathering.makeDue(chosen);
       intake.reorder();
     }
+    
+    if (filter.equalities().isEmpty()) {
+      demands.addAll(narrowerDemands(kin, read, since, earliestKept));
+    }
+    for (Demand demand : demands) {
+      if (chosen.spec().covers(demand.table())) {
+        chosen.supply.add(demand);
+        chosen.floor = Math.min(chosen.floor, demand.since());
+      }
+    }
     return chosen;
   }
 
-  private SharedArrangement create(ArrangementSpec spec, List<Filter> filters) {
-    long since = filters.stream().mapToLong(Filter::since).min().orElseThrow();
-    SharedArrangement created = store.create(spec, since);
-    created.supply = new Supply(spec, new RowSelection(filters, List.of()));
+  /** It has room for the values of these tables, and takes the place of the open one. */
+  private SharedArrangement create(List<Demand> demands, @Nullable SharedArrangement open) {
+    Demand first = demands.getFirst();
+    ArrangementSpec spec = unguarded(first.table());
+    spec = open == null ? spec : spec.withColumnsOf(open.supply.values());
+    spec = demands.stream().map(Demand::table).reduce(spec, ArrangementSpec::withColumnsOf);
+    SharedArrangement created = store.create(spec, first.since());
+    if (open == null) {
+      created.supply = new Supply(spec, List.of(first));
+    } else {
+      created.supply = open.supply.within(spec);
+      created.floor = Math.min(created.floor, open.floor);
+      created.windowMillis = open.windowMillis;
+      open.supply.isSuperseded = true;
+    }
     intake.added(created);
     return created;
   }
 
-  private static boolean mayTake(SharedArrangement one, ArrangedRead read, Filter filter) {
+  private boolean mayTake(SharedArrangement one, ArrangedRead read, Filter filter) {
     boolean isAlike =
         one.supply.filters().isWhole()
             ? filter.equalities().isEmpty()
                 || (read.windowMillis() <= one.windowMillis
-                    && one.floor <= filter.since()
-                    && one.supply.hasValuesOf(read.spec()))
+                    && mayGoTogether(filter.since(), one.floor)
+                    && one.supply.covers(read.spec(), filter.equalities()))
             : !filter.equalities().isEmpty()
-                && one.supply.values().equals(unguarded(read.spec()))
+                && (gathering.isCrowd() || one.spec().equals(unguarded(read.spec())))
                 && WindowClass.of(read.windowMillis()) == WindowClass.of(one.windowMillis);
-    return isAlike && one.supply.values().withFlags(read.spec().flags()).isPresent();
+    return isAlike && one.spec().withFlags(read.spec().flags()).isPresent();
+  }
+
+  /** Whether a backfill from one time may take along one that has further to go. */
+  private boolean mayGoTogether(long longer, long wanted) {
+    return gathering.isCrowd() || isNearEnough(longer, wanted, intake.present());
   }
 
   /**
-   * With their columns, the other readers of the same rows can move to it. No others count (I1).
+   * Its own comes first. With their values, the other readers of the same rows can move to it. No
+   * others count (I1).
    */
-  private static ArrangementSpec withColumnsOfOthers(
-      ArrangementSpec own,
-      ArrangedRead read,
-      List<ArrangementSpec> siblings,
-      List<SharedArrangement> kin) {
+  private static Stream<ArrangementSpec> tablesOfSameRows(
+      ArrangedRead read, List<ArrangementSpec> siblings, List<SharedArrangement> kin) {
     Stream<ArrangementSpec> others =
         kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.input.read().spec());
-    return Stream.concat(siblings.stream(), others)
+    return Stream.of(Stream.of(read.spec()), siblings.stream(), others)
+        .flatMap(tables -> tables)
         .filter(read.spec()::hasSameRows)
-        .reduce(own, ArrangementSpec::withColumnsOf);
+        .distinct();
+  }
+
+  /** Those of the narrow tables that still lack their past, and could read a whole arrangement. */
+  private List<Demand> narrowerDemands(List<SharedArrangement> kin, ArrangedRead read, long since, long earliestKept) {
+    long window =
+        kin.stream()
+            .filter(one -> one.supply.filters().isWhole())
+            .mapToLong(one -> one.windowMillis)
+            .reduce(read.windowMillis(), Math::max);
+    return kin.stream()
+        .filter(one -> one.supply.mayGrow() || (one.supply.filters().isWhole() && !one.hasCaughtUp))
+        .filter(one -> one.floor < since && mayGoTogether(one.floor, since))
+        .flatMap(one -> one.readers.stream())
+        .filter(reader -> !reader.equalities.isEmpty() && reader.windowMillis <= window)
+        .map(reader -> new Demand(reader.input.read().spec(), reader.floorForMoving()))
+        .filter(demand -> demand.since() >= earliestKept)
+        .toList();
   }
 
   /** From when a new arrangement must have a filter's rows, for their older readers to move now. */

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
@@ -452,6 +453,10 @@ public final class Arrangements {
         (int) readers().count(),
         store.all().stream().mapToLong(one -> one.rows.rows()).sum(),
         store.all().stream().mapToLong(one -> one.rows.heapBytes() + one.rows.diskBytes()).sum());
+  }
+
+  Collection<SharedArrangement> all() {
+    return store.all();
   }
 
   private SharedArrangement choose(Planned planned, ArrangedRead read) {

@@ -37,17 +37,39 @@ final class FilterSet {
     return set;
   }
 
+  /** Filters with the same equalities become one. */
   void add(Filter filter) {
-    if (since(filter.equalities()) > filter.since() || including(filter.equalities()).isEmpty()) {
-      Node node = root;
-      for (Equality test : filter.equalities()) {
-        node = node.narrower.computeIfAbsent(test, _ -> new Node());
-      }
-      if (node.filter == null) {
-        nodes.add(node);
-      }
+    if (includes(filter)) {
+      return;
+    }
+    Node node = root;
+    for (Equality test : filter.equalities()) {
+      node = node.narrower.computeIfAbsent(test, _ -> new Node());
+    }
+    if (node.filter instanceof Filter known) {
+      node.filter =
+          new Filter(
+              filter.equalities(),
+              Math.min(filter.since(), known.since()),
+              filter.unread().stream().filter(known.unread()::contains).toList());
+    } else {
+      nodes.add(node);
       node.filter = filter;
     }
+  }
+
+  /** Whether it has all the rows and values that the filter has. */
+  boolean includes(Filter filter) {
+    return include(including(filter.equalities()), filter);
+  }
+
+  private static boolean include(List<Filter> broader, Filter filter) {
+    if (broader.stream().noneMatch(other -> other.since() <= filter.since())) {
+      return false;
+    }
+    var blank = new ArrayList<>(broader.getFirst().unread());
+    broader.forEach(other -> blank.retainAll(other.unread()));
+    return filter.unread().containsAll(blank);
   }
 
   /** From this clock on, it passes every fact that meets the equalities. */
@@ -80,9 +102,11 @@ final class FilterSet {
     return nodes.stream()
         .map(node -> requireNonNull(node.filter))
         .filter(
-            one ->
-                including(one.equalities()).stream()
-                    .allMatch(other -> other.equals(one) || other.since() > one.since()))
+            one -> {
+              List<Filter> others = including(one.equalities());
+              others.remove(one);
+              return !include(others, one);
+            })
         .toList();
   }
 

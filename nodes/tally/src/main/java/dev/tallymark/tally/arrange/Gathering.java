@@ -56,6 +56,10 @@ final class Gathering {
     tablesInBurst++;
   }
 
+  boolean isCrowd() {
+    return tablesInBurst > CROWD_TABLES;
+  }
+
   /** How long it may pay to wait, for so much history of logs with at most so many facts. */
   long patienceMillis(long historyMillis, long mostFacts) {
     long wholePass = mostFacts * limits.passNanosPerFact() / 1_000_000;

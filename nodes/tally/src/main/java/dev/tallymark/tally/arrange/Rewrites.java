@@ -33,7 +33,10 @@ final class Rewrites {
   /** An arrangement that has kept its readers through a rewrite is left alone this long. */
   private static final long RETRY_MILLIS = 60_000;
 
-  /** What unions must have in common to be merged. */
+  /**
+   * What unions must have in common to be merged. Rows have no names, so two with different values
+   * of one fact could not be made one.
+   */
   private record Kind(ArrangementSpec values, int windowClass) {}
 
   private final ArrangementStore store;
@@ -115,7 +118,7 @@ final class Rewrites {
   private Optional<RowCopy> merge(List<SharedArrangement> settled) {
     var byKind = new LinkedHashMap<Kind, List<SharedArrangement>>();
     settled.stream()
-        .filter(one -> !one.supply.filters().isWhole())
+        .filter(one -> !one.supply.filters().isWhole() && one.supply.isUniform())
         .sorted(Comparator.comparingLong(Rewrites::weight))
         .forEach(
             one ->

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import java.util.Arrays;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.RowScan;
@@ -28,7 +29,10 @@ final class RowCopy {
     final RowMatcher wanted;
 
     final RowMatcher copiedElsewhere;
+    /** By position in the target: where its value is here, and which rows keep it. */
     final int[] positions;
+
+    final RowMatcher[] reading;
     final int clock;
     final int[] starts;
     long lastClock = Time.NEVER;
@@ -39,6 +43,8 @@ final class RowCopy {
       wanted = new RowMatcher(own, spec.columns()::indexOf);
       copiedElsewhere = new RowMatcher(earlier, spec.columns()::indexOf);
       positions = target.spec().positionsIn(spec);
+      reading = new RowMatcher[positions.length];
+      Arrays.setAll(reading, at -> RowMatcher.reading(at, own, spec.columns()::indexOf));
       clock = spec.clockIndex(schema);
       starts = new int[spec.width() + 1];
     }
@@ -56,8 +62,13 @@ final class RowCopy {
         lastClock = Values.number(rows, starts[clock], 0);
         if (wanted.passes(rows, starts, lastClock)
             && !copiedElsewhere.passes(rows, starts, lastClock)) {
-          for (int position : positions) {
-            out.raw(rows, starts[position], starts[position + 1] - starts[position]);
+          for (int at = 0; at < positions.length; at++) {
+            int start = starts[positions[at]];
+            if (reading[at].passes(rows, starts, lastClock)) {
+              out.raw(rows, start, starts[positions[at] + 1] - start);
+            } else {
+              out.raw(blanks[at]);
+            }
           }
         }
       }
@@ -69,34 +80,45 @@ final class RowCopy {
   final List<ArrangementReader> readers;
   private final Map<SharedArrangement, Source> sources = new LinkedHashMap<>();
 
-  /** Each reader's arrangement has all the values of the spec. */
+  /** Encoded, by position. */
+  private final byte[][] blanks;
+
+  /**
+   * Each reader's arrangement has a place for all the values of the spec. If those arrangements are
+   * several, their rows have no blanks there, and keep them all.
+   */
   RowCopy(
       ArrangementStore store,
       Schema schema,
       ArrangementSpec spec,
       List<ArrangementReader> readers) {
     this.readers = readers;
+    boolean merges = readers.stream().map(reader -> reader.current).distinct().count() > 1;
     var filters = new LinkedHashMap<SharedArrangement, List<Filter>>();
     for (ArrangementReader reader : readers) {
+      long since = reader.current.floorFor(reader.equalities);
       filters
           .computeIfAbsent(reader.current, _ -> new ArrayList<>())
-          .add(new Filter(reader.equalities, reader.current.floorFor(reader.equalities)));
+          .add(
+              merges
+                  ? new Filter(reader.equalities, since)
+                  : Filter.of(reader.input.read().spec(), since, spec));
     }
-    long floor =
-        filters.values().stream()
-            .flatMap(List::stream)
-            .mapToLong(Filter::since)
-            .min()
-            .orElseThrow();
+    var selection = new RowSelection(filters.values().stream().flatMap(List::stream).toList());
+    long floor = selection.filters().stream().mapToLong(Filter::since).min().orElseThrow();
     target = store.create(spec, floor);
-    var all = new ArrayList<Filter>();
+    var earlier = new ArrayList<Filter>();
     filters.forEach(
         (from, own) -> {
           List<Filter> fewest = FilterSet.of(own).filters();
-          sources.put(from, new Source(from, fewest, all, schema));
-          all.addAll(fewest);
+          sources.put(from, new Source(from, fewest, earlier, schema));
+          earlier.addAll(fewest);
         });
-    target.supply = new Supply(spec, new RowSelection(all, List.of()));
+    blanks =
+        selection.blanks(schema, spec).stream()
+            .map(blank -> Values.encode(List.of(blank)))
+            .toArray(byte[][]::new);
+    target.supply = new Supply(spec, selection);
     target.supply.phase = Supply.Phase.COPYING;
     target.supply.isCopy = true;
   }

@@ -9,8 +9,9 @@ import java.util.Collection;
 
 /** The part of a checkpoint that says what each arrangement is filled with. */
 final class SavedSupplies {
-  private static final int SELECTION = 1;
+  private static final int FORMAT_5_SELECTION = 1;
   private static final int UNREAD_THROUGH = 2;
+  private static final int SELECTION = 3;
 
   private SavedSupplies() {}
 
@@ -34,7 +35,7 @@ final class SavedSupplies {
             new Supply(
                 one.spec(),
                 fields
-                    .get(SELECTION, RowSelection::read)
+                    .get(SELECTION, RowSelection::read).or(() -> fields.get(FORMAT_5_SELECTION, RowSelection::readFormat5))
                     .orElseThrow(() -> new In.Malformed("an arrangement has no filters")));
         one.supply.noteUnread(fields.get(UNREAD_THROUGH, In::signed).orElse(Time.NEVER), nowMillis);
       }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.node.link.RowSelection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
@@ -87,8 +88,11 @@ final class Succession {
       for (SharedArrangement one : kin) {
         List<ArrangementReader> own = requireNonNull(users.get(one));
         Stream<ArrangementSpec> tables = own.stream().map(reader -> reader.input.read().spec());
-        if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(own, tables)) {
-          one.supply.noteUnread(one.rows.greatestClock(), now);
+        RowSelection before = one.supply.selection();
+        if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(tables)) {
+          if (!one.supply.includes(before, one.floor)) {
+            one.supply.noteUnread(one.rows.greatestClock(), now);
+          }
           any = true;
         }
       }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import java.util.ArrayList;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.RowSelection.Equality;
@@ -48,18 +49,28 @@ final class Supply {
 
   private final ArrangementSpec spec;
   private FilterSet filters;
-  private List<Integer> blanks;
   private @Nullable RowSelection selection;
+
+  /** False if every row has every value. */
+  private boolean mayHaveBlanks;
 
   Supply(ArrangementSpec spec, RowSelection selection) {
     this.spec = spec;
     filters = FilterSet.of(selection.filters());
-    blanks = selection.blanks();
+    mayHaveBlanks = selection().filters().stream().anyMatch(one -> !one.unread().isEmpty());
+  }
+
+  /** The spec has all the values of each table. */
+  Supply(ArrangementSpec spec, Collection<Demand> demands) {
+    this(
+        spec,
+        new RowSelection(
+            demands.stream().map(one -> Filter.of(one.table(), one.since(), spec)).toList()));
   }
 
   RowSelection selection() {
     if (selection == null) {
-      selection = new RowSelection(filters.filters(), blanks);
+      selection = new RowSelection(filters.filters());
     }
     return selection;
   }
@@ -68,42 +79,37 @@ final class Supply {
     return phase == Phase.GATHERING || phase == Phase.DUE;
   }
 
-  void add(Filter filter) {
+  void add(Demand demand) {
     Invariant.check(mayGrow(), "an arrangement gains no filter once a depot has been asked");
+    var filter = Filter.of(demand.table(), demand.since(), spec);
+    mayHaveBlanks |= !filter.unread().isEmpty() && !covers(demand.table(), filter.equalities());
     filters.add(filter);
     selection = null;
   }
 
-  /** Keeps only these readers' rows and these tables' values, and says whether that is less. */
-  boolean narrowTo(Collection<ArrangementReader> readers, Stream<ArrangementSpec> tables) {
+  /** Keeps only the rows and values of these tables, and says whether that is less. */
+  boolean narrowTo(Stream<ArrangementSpec> tables) {
     var needed =
-        FilterSet.of(
-            readers.stream()
-                .map(reader -> reader.equalities)
+        new Supply(
+            spec,
+            tables
                 .distinct()
-                .map(equalities -> new Filter(equalities, filters.since(equalities)))
+                .map(table -> new Demand(table, filters.since(Equality.of(table))))
                 .toList());
-    var read = new BitSet();
-    tables.forEach(
-        table -> {
-          for (int at = 0, columns = spec.columns().size(); at < spec.width(); at++) {
-            if (at < columns
-                ? table.columns().contains(spec.columns().get(at))
-                : table.flags().contains(spec.flags().get(at - columns))) {
-              read.set(at);
-            }
-          }
-        });
-    List<Integer> unread =
-        IntStream.range(0, spec.width()).filter(at -> !read.get(at)).boxed().toList();
-    if (unread.equals(blanks)
-        && new HashSet<>(needed.filters()).equals(new HashSet<>(selection().filters()))) {
+    if (needed.includes(selection(), Time.NEVER)) {
       return false;
     }
-    filters = needed;
-    blanks = unread;
-    selection = null;
+    filters = needed.filters;
+    selection = needed.selection;
+    mayHaveBlanks = needed.mayHaveBlanks;
     return true;
+  }
+
+  /** Whether it has all the rows and values that the selection has from this clock on. */
+  boolean includes(RowSelection other, long floor) {
+    return other.filters().stream()
+        .map(one -> new Filter(one.equalities(), Math.max(floor, one.since()), one.unread()))
+        .allMatch(filters::includes);
   }
 
   /** Rows up to this clock may be, or may hold, what nobody reads. */
@@ -116,12 +122,9 @@ final class Supply {
 
   /** Whether it has every value of the table, and from some time on every row. */
   boolean covers(ArrangementSpec table, List<Equality> equalities) {
-    return filters.fewestTests(equalities).isPresent() && hasValuesOf(table);
-  }
-
-  boolean hasValuesOf(ArrangementSpec table) {
-    return spec.covers(table)
-        && (blanks.isEmpty() || IntStream.of(table.positionsIn(spec)).noneMatch(blanks::contains));
+    return filters.fewestTests(equalities).isPresent()
+        && spec.covers(table)
+        && (!mayHaveBlanks || filters.includes(Filter.of(table, Time.FOR_EVER, spec)));
   }
 
   /** Not to be changed. */
@@ -129,19 +132,40 @@ final class Supply {
     return filters;
   }
 
-  /** Its columns and flags without the blank ones, and with no guards. */
-  ArrangementSpec values() {
-    int columns = spec.columns().size();
-    return new ArrangementSpec(
-        spec.stream(),
-        spec.key(),
-        filled(0, columns).mapToObj(spec.columns()::get).toList(),
-        List.of(),
-        spec.home(),
-        filled(columns, spec.width()).mapToObj(at -> spec.flags().get(at - columns)).toList());
+  /** The same rows and values, in an arrangement that has all of its {@link #values}. */
+  Supply within(ArrangementSpec other) {
+    return new Supply(
+        other,
+        new RowSelection(
+            selection().filters().stream()
+                .map(
+                    one ->
+                        new Filter(
+                            one.equalities(),
+                            one.since(),
+                            Filter.of(without(one.unread()), one.since(), other).unread()))
+                .toList()));
   }
 
-  private IntStream filled(int from, int to) {
-    return IntStream.range(from, to).filter(at -> !blanks.contains(at));
+  /** Whether all its filters read the same values. */
+  boolean isUniform() {
+    return selection().filters().stream().map(Filter::unread).distinct().count() == 1;
+  }
+
+  /** The columns and flags that some filter reads, with no guards. */
+  ArrangementSpec values() {
+    var unread = new ArrayList<>(selection().filters().getFirst().unread());
+    selection().filters().forEach(filter -> unread.retainAll(filter.unread()));
+    return without(unread);
+  }
+
+  private ArrangementSpec without(List<Integer> positions) {
+    var columns = new ArrayList<>(spec.columns());
+    var flags = new ArrayList<>(spec.flags());
+    for (int at : positions.reversed()) {
+      if (at < spec.columns().size()) { columns.remove(at); } else { flags.remove(at - spec.columns().size()); }
+    }
+    return new ArrangementSpec(
+        spec.stream(), spec.key(), List.copyOf(columns), List.of(), spec.home(), List.copyOf(flags));
   }
 }

@@ -17,10 +17,4 @@ final class WindowClass {
     long hours = Math.max(0, windowMillis - 1) / HOUR_MILLIS;
     return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(hours), BITS_A_CLASS);
   }
-
-  /** Those of the arrangements that are unions, of this window's class. */
-  static Stream<SharedArrangement> unionsLike(long windowMillis, List<SharedArrangement> kin) {
-    return kin.stream()
-        .filter(one -> !one.supply.filters().isWhole() && of(one.windowMillis) == of(windowMillis));
-  }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.engine.Engine;
@@ -97,18 +98,20 @@ final class DepotLogs {
       return Optional.empty();
     }
     var row = new ArrayList<Object>(spec.columns().stream().map(fact.values()::get).toList());
-    wanted
-        .selection()
-        .blanks()
-        .forEach(at -> row.set(at, row.get(at) instanceof String ? "" : (Object) 0L));
+    
     long clock = (long) row.get(spec.clockIndex(genesis.schema()));
-    boolean passes =
+    List<RowSelection.Filter> met =
         wanted.selection().filters().stream()
-            .filter(filter -> clock >= Math.max(filter.since(), wanted.since()))
-            .anyMatch(
+            .filter(
                 filter ->
                     filter.equalities().stream()
-                        .allMatch(test -> fact.values().get(test.column()).equals(test.value())));
+                        .allMatch(test -> fact.values().get(test.column()).equals(test.value())))
+            .toList();
+    List<Object> blanks = wanted.selection().blanks(genesis.schema(), spec);
+    IntStream.range(0, row.size())
+        .filter(at -> met.stream().allMatch(filter -> filter.unread().contains(at)))
+        .forEach(at -> row.set(at, blanks.get(at)));
+    boolean passes = met.stream().anyMatch(one -> clock >= Math.max(one.since(), wanted.since()));
     return passes ? Optional.of(Values.encode(row)) : Optional.empty();
   }
 

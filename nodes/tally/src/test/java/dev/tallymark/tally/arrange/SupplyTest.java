@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.engine.arrange.RowScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Engines;
@@ -226,6 +227,36 @@ class SupplyTest {
   }
 
   @Test
+  void aPurgeBlanksTheColumnThatOnlyOtherRowsAreStillReadFor() throws IOException {
+    long broad = add(", x: v, y: w", 24, PRESENT);
+    add(", x: 1", 24, PRESENT);
+    add(", y: 0", 24, PRESENT);
+    pass(1_000);
+    send(List.of("by x", PRESENT, 1L, 7L), List.of("by y", PRESENT, 7L, 0L));
+
+    arrangements.remove(broad);
+    pass(1_000);
+    pass(HOUR);
+
+    assertThat(storedValues()).containsExactly("by x", PRESENT, 1L, 1L, "by y", PRESENT, 0L, 0L);
+  }
+
+  @Test
+  void unionsWithBlanksInSomeRowsAreNotMerged() throws IOException {
+    long broad = add(", x: v, y: w", 24, PRESENT);
+    add(", x: 1", 24, PRESENT);
+    add(", y: 0", 24, PRESENT);
+    pass(1_000);
+    arrangements.remove(broad);
+    pass(1_000);
+
+    add(", x: v, y: 7", 24, PRESENT);
+    pass(1_000);
+
+    assertThat(ordered()).hasSize(2);
+  }
+
+  @Test
   void aRestoredUnionKnowsWhichRowsItHas() throws IOException {
     add(", x: 1", 24, PRESENT);
     add(", x: 2", 24, PRESENT + 1);
@@ -264,6 +295,12 @@ class SupplyTest {
             setup -> Optional.of(Engines.create(setup, (_, _) -> {})),
             false);
     return programs;
+  }
+
+  private List<Object> storedValues() {
+    return arrangements.all().stream()
+        .flatMap(one -> Values.decode(new RowScan(one.rows).next(100)).stream())
+        .toList();
   }
 
   /** To the newest arrangement. */

@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.seal.Time;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
@@ -48,6 +49,17 @@ public final class RowMatcher {
       shape.byHash.put(hash, new Constants(values, filter.since(), shape.byHash.get(hash)));
     }
     shapes = byColumns.values().toArray(Shape[]::new);
+  }
+
+  /** Passes the values of which some filter reads this position, whatever their clock. */
+  public static RowMatcher reading(
+      int position, Collection<Filter> filters, IntUnaryOperator positionOf) {
+    return new RowMatcher(
+        filters.stream()
+            .filter(filter -> !filter.unread().contains(position))
+            .map(filter -> new Filter(filter.equalities(), Time.NEVER))
+            .toList(),
+        positionOf);
   }
 
   /** {@code starts} is as {@link Values#locate} fills it. */

@@ -1,5 +1,11 @@
 package dev.tallymark.node.link;
 
+import java.util.Set;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import dev.tallymark.language.core.Type;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
@@ -13,12 +19,11 @@ import java.util.List;
  * What an arrangement's readers need of its stream, which is all that may leave a depot for it
  * (I1).
  *
- * @param filters a fact gives one row if it passes any of them
- * @param blanks the positions in a row that nobody reads any more, in ascending order. They carry
- *     zero or the empty symbol.
+ * <p>A fact gives one row if it passes any filter. That row has the values of the filters whose
+ * equalities the fact meets, and blanks in place of the others.
  */
-public record RowSelection(List<Filter> filters, List<Integer> blanks) {
-  /** A column of the stream must have a value, which is a {@code String} or a {@code Long}. */
+public record RowSelection(List<Filter> filters) {
+/** A column of the stream must have a value, which is a {@code String} or a {@code Long}. */
   public record Equality(int column, Object value) {
     public static List<Equality> of(ArrangementSpec spec) {
       return spec.guards().stream().map(one -> new Equality(one.column(), one.value())).toList();
@@ -34,26 +39,68 @@ public record RowSelection(List<Filter> filters, List<Integer> blanks) {
     }
   }
 
-  /** Passes the facts that meet all the equalities, and have no clock before {@code since}. */
-  public record Filter(List<Equality> equalities, long since) {
+  /**
+   * Passes the facts that meet all the equalities, and have no clock before {@code since}.
+   *
+   * @param unread the positions in a row that its readers do not use, in ascending order
+   */
+  public record Filter(List<Equality> equalities, long since, List<Integer> unread) {
+    /** Its readers use every value. */
+    public Filter(List<Equality> equalities, long since) {
+      this(equalities, since, List.of());
+    }
+
+    /** For a table, among the rows of an arrangement that has all its values. */
+    public static Filter of(ArrangementSpec table, long since, ArrangementSpec arrangement) {
+      var unread = new BitSet();
+      unread.set(0, arrangement.width());
+      IntStream.of(table.positionsIn(arrangement)).forEach(unread::clear);
+      return new Filter(Equality.of(table), since, unread.stream().boxed().toList());
+    }
+
     private void write(Out out) {
-      out.list(equalities, Equality::write).signed(since);
+      out.list(equalities, Equality::write).signed(since).list(unread, (at, o) -> o.natural(at));
     }
 
     private static Filter read(In in) {
-      return new Filter(in.list(Equality::read), in.signed());
+      return new Filter(in.list(Equality::read), in.signed(), in.list(In::index));
     }
   }
 
   /** Every row and value that the spec describes. */
   public static RowSelection of(ArrangementSpec spec) {
-    return new RowSelection(List.of(new Filter(Equality.of(spec), Time.NEVER)), List.of());
+    return new RowSelection(List.of(new Filter(Equality.of(spec), Time.NEVER)));
+  }
+
+  /**
+   * By position, what stands for a value in the rows whose readers do not use it. No filter
+   * compares the column with that, so no reader takes such a row for its own.
+   */
+  public List<Object> blanks(Schema schema, ArrangementSpec spec) {
+    List<Type> types = spec.types(schema);
+    return IntStream.range(0, types.size())
+        .mapToObj(at -> at < spec.columns().size() ? blankOf(spec.columns().get(at), types.get(at)) : (Object) 0L)
+        .toList();
+  }
+
+  private Object blankOf(int column, Type type) {
+    Set<Object> constants =
+        filters.stream()
+            .flatMap(filter -> filter.equalities.stream())
+            .filter(test -> test.column == column)
+            .map(Equality::value)
+            .collect(Collectors.toSet());
+    return LongStream.iterate(0, n -> n + 1)
+        .mapToObj(n -> type != Type.SYMBOL ? (Object) n : n == 0 ? "" : Long.toString(n))
+        .filter(blank -> !constants.contains(blank))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** It has the filters that exactly one of the two has. Doing that twice gives this one again. */
   RowSelection differenceFrom(RowSelection other) {
     if (filters.isEmpty()) {
-      return new RowSelection(other.filters, blanks);
+      return other;
     }
     var either = new LinkedHashSet<>(other.filters);
     for (Filter filter : filters) {
@@ -61,27 +108,41 @@ public record RowSelection(List<Filter> filters, List<Integer> blanks) {
         either.add(filter);
       }
     }
-    return new RowSelection(List.copyOf(either), blanks);
+    return new RowSelection(List.copyOf(either));
   }
 
   /** Whether it tests only columns that the rows show in the clear anyway (I1). */
   boolean isAllowedBy(Schema schema, ArrangementSpec spec) {
     List<Column> columns = schema.streams().get(spec.stream()).columns();
-    return filters.stream()
-            .flatMap(filter -> filter.equalities.stream())
-            .allMatch(
-                test ->
-                    spec.columns().contains(test.column)
-                        && columns.get(test.column).role() != Column.Role.BLINDED)
-        && !blanks.contains(spec.keyIndex())
-        && !blanks.contains(spec.clockIndex(schema));
+    int clock = spec.clockIndex(schema);
+    for (Filter filter : filters) {
+      for (Equality test : filter.equalities) {
+        if (!spec.columns().contains(test.column)
+            || filter.unread.contains(spec.columns().indexOf(test.column))
+            || columns.get(test.column).role() == Column.Role.BLINDED) {
+          return false;
+        }
+      }
+      if (filter.unread.contains(spec.keyIndex()) || filter.unread.contains(clock)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void write(Out out) {
-    out.list(filters, Filter::write).list(blanks, (blank, o) -> o.natural(blank));
+    out.list(filters, Filter::write);
   }
 
   public static RowSelection read(In in) {
-    return new RowSelection(in.list(Filter::read), in.list(In::index));
+    return new RowSelection(in.list(Filter::read));
+  }
+
+  /** In checkpoints of format 5, all filters leave the same positions unread. */
+  public static RowSelection readFormat5(In in) {
+    List<Filter> filters = in.list(_ -> new Filter(in.list(Equality::read), in.signed()));
+    List<Integer> unread = in.list(In::index);
+    return new RowSelection(
+        filters.stream().map(one -> new Filter(one.equalities, one.since, unread)).toList());
   }
 }
