@@ -1,23 +1,23 @@
 package dev.tallymark.simulator;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.seal.In;
-import java.util.Map;
-import java.util.stream.Stream;
-import dev.tallymark.node.Envelope;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
-import dev.tallymark.node.link.RowOrder;
-import java.util.ArrayList;
-import dev.tallymark.node.link.Amendment;
-import java.util.TreeMap;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.link.Route;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Order;
-import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Reply;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Follows on the wire what each twin has ordered from each depot. Once the fleet is calm, a running

@@ -9,7 +9,10 @@ import dev.tallymark.node.link.LinkText;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** Watches the network and the tally nodes' disks for private values, and the orders for unread ones (I1). */
+/**
+ * Watches the network and the tally nodes' disks for private values, and the orders for unread ones
+ * (I1).
+ */
 final class Residency {
   private static final byte[] SECRET = Workload.SECRET.getBytes(UTF_8);
 
@@ -36,7 +39,10 @@ final class Residency {
                     message.from(),
                     message.to(),
                     message.topic());
-              } }); return new OrderedRows(cluster); }
+              }
+            });
+    return new OrderedRows(cluster);
+  }
 
   /** Of a tally node. */
   static void checkWritten(Batch batch) {

@@ -121,6 +121,7 @@ final class ShardThread {
                 followNewest();
               } else {
                 following.by(followDue);
+                twin().ifPresent(twin -> twin.expectChange(followDue));
               }
             });
   }

@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
@@ -8,7 +7,6 @@ import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowSelection.Equality;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +54,7 @@ final class RowProjection implements Selector {
         }
       }
       List<Object> blanks = wanted.selection().blanks(schema, wanted.spec());
-var description = new Description(wanted.spec(), Set.copyOf(filters), blanks);
+      var description = new Description(wanted.spec(), Set.copyOf(filters), blanks);
       if (known.get(description) instanceof WeakReference<RowProjection> reference
           && reference.get() instanceof RowProjection same) {
         return same;
@@ -112,7 +111,8 @@ var description = new Description(wanted.spec(), Set.copyOf(filters), blanks);
     isKeyBlinded = isBlinded(columns.get(key));
     guard = commonGuard(spec.stream(), description.filters);
     matcher =
-        description.filters.stream().anyMatch(one -> one.equalities().isEmpty() && one.since() == Time.NEVER)
+        description.filters.stream()
+                .anyMatch(one -> one.equalities().isEmpty() && one.since() == Time.NEVER)
             ? null
             : new RowMatcher(description.filters, column -> column);
     writers = writersOf(description, columns).toArray(Writer[]::new);
@@ -161,7 +161,8 @@ var description = new Description(wanted.spec(), Set.copyOf(filters), blanks);
     for (int i = 0; i < spec.flags().size(); i++) {
       ValueFlag flag = spec.flags().get(i);
       byte[] text = flag.text().getBytes(UTF_8);
-      Writer verdict = (fact, out) -> Values.writeNumber(out, fact.stored().has(flag, text) ? 1 : 0);
+      Writer verdict =
+          (fact, out) -> Values.writeNumber(out, fact.stored().has(flag, text) ? 1 : 0);
       writers.add(description.ifRead(spec.columns().size() + i, verdict, constant(0L)));
     }
     return writers;

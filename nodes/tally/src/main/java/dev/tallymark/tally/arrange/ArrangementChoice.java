@@ -1,10 +1,8 @@
 package dev.tallymark.tally.arrange;
 
-import org.jspecify.annotations.Nullable;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
-import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Time;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a new table its arrangement.
@@ -53,7 +52,7 @@ final class ArrangementChoice {
    */
   SharedArrangement choose(
       ArrangedRead read, long since, List<ArrangementSpec> siblings, long earliestKept) {
-    gathering.noteTable();
+
     var filter = new Filter(Equality.of(read.spec()), since);
     List<SharedArrangement> kin =
         StreamKey.group(store.all()).getOrDefault(StreamKey.of(read.spec()), List.of());
@@ -114,9 +113,8 @@ final class ArrangementChoice {
       gathering.widened(chosen, open == null ? chosen : open, patience);
     } else {
       gathering.makeDue(chosen);
-      intake.reorder();
     }
-    
+
     if (filter.equalities().isEmpty()) {
       demands.addAll(narrowerDemands(kin, read, since, earliestKept));
     }
@@ -156,14 +154,14 @@ final class ArrangementChoice {
                     && mayGoTogether(filter.since(), one.floor)
                     && one.supply.covers(read.spec(), filter.equalities()))
             : !filter.equalities().isEmpty()
-                && (gathering.isCrowd() || one.spec().equals(unguarded(read.spec())))
+                && (gathering.burst().isCrowd() || one.spec().equals(unguarded(read.spec())))
                 && WindowClass.of(read.windowMillis()) == WindowClass.of(one.windowMillis);
     return isAlike && one.spec().withFlags(read.spec().flags()).isPresent();
   }
 
   /** Whether a backfill from one time may take along one that has further to go. */
   private boolean mayGoTogether(long longer, long wanted) {
-    return gathering.isCrowd() || isNearEnough(longer, wanted, intake.present());
+    return gathering.burst().isCrowd() || isNearEnough(longer, wanted, intake.present());
   }
 
   /**
@@ -181,7 +179,8 @@ final class ArrangementChoice {
   }
 
   /** Those of the narrow tables that still lack their past, and could read a whole arrangement. */
-  private List<Demand> narrowerDemands(List<SharedArrangement> kin, ArrangedRead read, long since, long earliestKept) {
+  private List<Demand> narrowerDemands(
+      List<SharedArrangement> kin, ArrangedRead read, long since, long earliestKept) {
     long window =
         kin.stream()
             .filter(one -> one.supply.filters().isWhole())
@@ -209,8 +208,7 @@ final class ArrangementChoice {
   }
 
   private long patienceFor(long since) {
-    return gathering.patienceMillis(
-        Saturating.subtract(intake.present(), since), intake.mostFacts());
+    return gathering.patienceMillis(Saturating.subtract(intake.present(), since));
   }
 
   static ArrangementSpec unguarded(ArrangementSpec spec) {

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
@@ -15,6 +14,7 @@ import dev.tallymark.engine.arrange.SiftAhead;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.DeployBurst;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.LaneShard;
@@ -27,6 +27,7 @@ import dev.tallymark.storage.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -127,7 +128,7 @@ public final class Arrangements {
     intake = new RowIntake(store);
     this.limits = limits;
     batches = new RowBatch[workers().count()];
-    gathering = new Gathering(host.clock(), supplyLimits);
+    gathering = new Gathering(host.clock(), supplyLimits, intake);
     choice = new ArrangementChoice(store, intake, gathering);
     rewrites = new Rewrites(store, intake, schema, supplyLimits);
   }
@@ -156,6 +157,9 @@ public final class Arrangements {
 
   /** The same in two steps, between which the engine may be restored on another thread. */
   public Socket socket(Planned planned, int stage, InputOwner owner, boolean restoring) {
+    if (stage == 1 && !restoring) {
+      burst().noteDeploy();
+    }
     Engine.Setup setup = planned.setup(stage);
     List<ArrangedRead> reads = ArrangedReads.of(setup.schema(), setup.stage());
     if (reads.isEmpty()) {
@@ -349,10 +353,17 @@ public final class Arrangements {
    * @return by the steady clock, when to call it again
    */
   public OptionalLong releaseGathered() {
-    if (gathering.release()) {
-      intake.reorder();
-    }
-    return gathering.nextDue();
+    return gathering.release();
+  }
+
+  /** Of the twin's programs. */
+  public DeployBurst burst() {
+    return gathering.burst();
+  }
+
+  /** By the steady clock, until when a pass that was first wanted then waits with the rows. */
+  public long crowdHoldsUntil(long wantedAt) {
+    return gathering.crowdHoldsUntil(wantedAt);
   }
 
   /** Frees a little memory or rewrites a few rows, and says whether there may be more to do. */

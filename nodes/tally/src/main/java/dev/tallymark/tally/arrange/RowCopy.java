@@ -1,6 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import java.util.Arrays;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.RowScan;
@@ -11,6 +10,7 @@ import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +29,7 @@ final class RowCopy {
     final RowMatcher wanted;
 
     final RowMatcher copiedElsewhere;
+
     /** By position in the target: where its value is here, and which rows keep it. */
     final int[] positions;
 

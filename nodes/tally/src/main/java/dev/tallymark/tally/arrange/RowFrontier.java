@@ -86,6 +86,8 @@ final class RowFrontier {
   /** Of all depots together. Null after a change. */
   private @Nullable Set<Long> backfilling;
 
+  private long mostFacts;
+
   Coverage coverage(String depot) {
     return source(depot).coverage;
   }
@@ -144,11 +146,12 @@ final class RowFrontier {
         .noneMatch(source -> source.coverage.of(other).isAfter(source.coverage.of(arrangement)));
   }
 
+  int depotCount() {
+    return sources.size();
+  }
+
   long mostFacts() {
-    return sources.values().stream()
-        .mapToLong(source -> source.coverage.usual().closedFacts())
-        .max()
-        .orElse(0);
+    return mostFacts;
   }
 
   /** Whether these rows are new. Sets would make repeats harmless, but not free. */
@@ -184,6 +187,7 @@ final class RowFrontier {
       backfilling = null;
     }
     source.length = seal.length();
+    mostFacts = Math.max(mostFacts, claimed.usual().closedFacts());
     source.outsets.keySet().retainAll(source.backfilling);
     for (long id : behind) {
       source.outsets.putIfAbsent(id, new Outset(claimed.of(id).position(), nowMillis));
@@ -297,7 +301,9 @@ final class RowFrontier {
 
   void restore(In in, List<Long> arrangements) {
     for (int left = in.index(); left > 0; left--) {
-      source(in.text()).coverage = Coverage.read(in);
+      Source source = source(in.text());
+      source.coverage = Coverage.read(in);
+      mostFacts = Math.max(mostFacts, source.coverage.usual().closedFacts());
     }
     retain(arrangements);
   }

@@ -419,6 +419,10 @@ public final class RowIntake {
     generation++;
   }
 
+  int depotCount() {
+    return frontier.depotCount();
+  }
+
   /** Of the largest depot. */
   long mostFacts() {
     return frontier.mostFacts();

@@ -35,7 +35,8 @@ final class SavedSupplies {
             new Supply(
                 one.spec(),
                 fields
-                    .get(SELECTION, RowSelection::read).or(() -> fields.get(FORMAT_5_SELECTION, RowSelection::readFormat5))
+                    .get(SELECTION, RowSelection::read)
+                    .or(() -> fields.get(FORMAT_5_SELECTION, RowSelection::readFormat5))
                     .orElseThrow(() -> new In.Malformed("an arrangement has no filters")));
         one.supply.noteUnread(fields.get(UNREAD_THROUGH, In::signed).orElse(Time.NEVER), nowMillis);
       }

@@ -1,9 +1,9 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.node.link.RowSelection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.RowSelection.Equality;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,18 +1,15 @@
 package dev.tallymark.tally.arrange;
 
-import java.util.ArrayList;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,9 +160,18 @@ final class Supply {
     var columns = new ArrayList<>(spec.columns());
     var flags = new ArrayList<>(spec.flags());
     for (int at : positions.reversed()) {
-      if (at < spec.columns().size()) { columns.remove(at); } else { flags.remove(at - spec.columns().size()); }
+      if (at < spec.columns().size()) {
+        columns.remove(at);
+      } else {
+        flags.remove(at - spec.columns().size());
+      }
     }
     return new ArrangementSpec(
-        spec.stream(), spec.key(), List.copyOf(columns), List.of(), spec.home(), List.copyOf(flags));
+        spec.stream(),
+        spec.key(),
+        List.copyOf(columns),
+        List.of(),
+        spec.home(),
+        List.copyOf(flags));
   }
 }

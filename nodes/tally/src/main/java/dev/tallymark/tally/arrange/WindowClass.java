@@ -1,8 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import java.util.List;
-import java.util.stream.Stream;
-
 /**
  * Sorts windows by their length: up to an hour, up to eight, and so on. A union keeps all its rows
  * for its longest window, so only filters of one class share one.

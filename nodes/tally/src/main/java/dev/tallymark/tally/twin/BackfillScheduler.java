@@ -35,7 +35,7 @@ final class BackfillScheduler {
   private final Alarm look;
   private final Alarm turn;
   private final RowBackfills rows;
-  private final CohortPlanner planner = new CohortPlanner();
+  private final CohortPlanner planner;
 
   /** The programs that were too slow for their cohorts, until they wait for another. */
   private final Set<Long> dropped = new HashSet<>();
@@ -61,6 +61,7 @@ final class BackfillScheduler {
   BackfillScheduler(BackfillCohort.Context context, Alarm turn) {
     this.context = context;
     this.turn = turn;
+    planner = new CohortPlanner(context.evaluations().arrangements()::crowdHoldsUntil);
     look = new Alarm(context.host().clock(), this::look);
     rows =
         new RowBackfills(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Decides which programs share a pass over the depots' logs, and when it starts. A pass costs about
@@ -67,7 +68,13 @@ final class CohortPlanner {
 
   private final Map<Kind, Gathering> gatherings = new LinkedHashMap<>();
   private final Set<Long> waiting = new HashSet<>();
+  private final LongUnaryOperator crowdHoldsUntil;
   private long lastAddedAt;
+
+  /** The function tells until when a pass waits for a crowd, from when it was first wanted. */
+  CohortPlanner(LongUnaryOperator crowdHoldsUntil) {
+    this.crowdHoldsUntil = crowdHoldsUntil;
+  }
 
   void add(long program, Kind kind, long now) {
     gatherings
@@ -94,7 +101,8 @@ final class CohortPlanner {
     gatherings.forEach(
         (kind, gathering) -> {
           long wait = Math.max(inBurst ? burstWait(kind, mostFacts) : 0, turnWait(kind, running));
-          if (now - gathering.firstAt >= wait) {
+          boolean isHeld = kind.scale > 0 && now < crowdHoldsUntil.applyAsLong(gathering.firstAt);
+          if (now - gathering.firstAt >= wait && !isHeld) {
             due.add(new Start(kind, gathering.programs));
           }
         });

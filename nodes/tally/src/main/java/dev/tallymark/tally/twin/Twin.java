@@ -316,6 +316,11 @@ public final class Twin {
     moved();
   }
 
+  /** It will be given a newer fleet at that time, by the steady clock. */
+  public void expectChange(long steadyMillis) {
+    evaluations.arrangements().burst().expectChange(steadyMillis);
+  }
+
   public void receive(Route route, String from, Forward message) {
     if (route.from() != Route.DEPOT) {
       inbox.receive(route.from(), from, message);

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.engine.Engine;
@@ -11,6 +10,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.Fact;
@@ -98,7 +98,7 @@ final class DepotLogs {
       return Optional.empty();
     }
     var row = new ArrayList<Object>(spec.columns().stream().map(fact.values()::get).toList());
-    
+
     long clock = (long) row.get(spec.clockIndex(genesis.schema()));
     List<RowSelection.Filter> met =
         wanted.selection().filters().stream()

@@ -1,11 +1,11 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.engine.arrange.RowScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.RowScan;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
@@ -109,6 +109,27 @@ class SupplyTest {
     }
 
     assertThat(arrangements.census().arrangements()).isOne();
+  }
+
+  @Test
+  void aCrowdThatTheTwinTakesInLumpsIsOrderedOnceWithEachRowInOneArrangement() throws IOException {
+    for (int n = 0; n < 360; n++) {
+      switch (n) {
+        case 200 -> add(", x: v", 24, 60 * HOUR);
+        case 350 -> add(", y: v", 48, 40 * HOUR);
+        default -> add((n % 2 == 0 ? ", x: " : ", y: ") + n, 24, n % 3 * 30 * HOUR);
+      }
+      if (n % 60 == 59) {
+        arrangements.burst().expectChange(host.clock().steadyMillis() + 5_000);
+        pass(2_500);
+        pass(2_500);
+        assertThat(ordered()).isEmpty();
+      }
+    }
+
+    pass(5_000);
+
+    assertThat(ordered()).extracting(RowOrder.Wanted::since).containsExactly(0L);
   }
 
   @Test

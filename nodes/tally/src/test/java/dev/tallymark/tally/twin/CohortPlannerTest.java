@@ -17,7 +17,17 @@ class CohortPlannerTest {
   private static final Kind AN_HOUR = Kind.behindBy(HOUR, false, false);
   private static final Kind A_DAY = Kind.behindBy(24 * HOUR, false, false);
 
-  private final CohortPlanner planner = new CohortPlanner();
+  private long crowdEndsAt = Long.MIN_VALUE;
+  private final CohortPlanner planner = new CohortPlanner(_ -> crowdEndsAt);
+
+  @Test
+  void thePassesOfACrowdBeginTogether() {
+    crowdEndsAt = 100_000;
+    planner.add(1, AN_HOUR, 0);
+    planner.add(2, A_DAY, 50_000);
+    assertThat(planner.takeDue(List.of(), HUB_FACTS, 99_000)).isEmpty();
+    assertThat(planner.takeDue(List.of(), HUB_FACTS, 100_000)).hasSize(2);
+  }
 
   @Test
   void aProgramThatIsDeployedAloneStartsAtOnce() {

@@ -1,9 +1,9 @@
 package dev.tallymark.node.link;
 
-import dev.tallymark.seal.Time;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
+import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,19 +1,19 @@
 package dev.tallymark.node.link;
 
-import java.util.Set;
-import java.util.BitSet;
-import java.util.stream.IntStream;
-import dev.tallymark.language.core.Type;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What an arrangement's readers need of its stream, which is all that may leave a depot for it
@@ -23,7 +23,7 @@ import java.util.List;
  * equalities the fact meets, and blanks in place of the others.
  */
 public record RowSelection(List<Filter> filters) {
-/** A column of the stream must have a value, which is a {@code String} or a {@code Long}. */
+  /** A column of the stream must have a value, which is a {@code String} or a {@code Long}. */
   public record Equality(int column, Object value) {
     public static List<Equality> of(ArrangementSpec spec) {
       return spec.guards().stream().map(one -> new Equality(one.column(), one.value())).toList();
@@ -79,7 +79,11 @@ public record RowSelection(List<Filter> filters) {
   public List<Object> blanks(Schema schema, ArrangementSpec spec) {
     List<Type> types = spec.types(schema);
     return IntStream.range(0, types.size())
-        .mapToObj(at -> at < spec.columns().size() ? blankOf(spec.columns().get(at), types.get(at)) : (Object) 0L)
+        .mapToObj(
+            at ->
+                at < spec.columns().size()
+                    ? blankOf(spec.columns().get(at), types.get(at))
+                    : (Object) 0L)
         .toList();
   }
 
