@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The one reader of a lane's history. Backfills of programs and of arrangements, for all twins, and
@@ -21,6 +23,8 @@ import java.util.TreeSet;
  * <p>It is a cache. Whatever it has dropped is evaluated again for a pass that needs it.
  */
 final class HistorySpool {
+  private static final Logger LOG = LoggerFactory.getLogger(HistorySpool.class);
+
   /** Further results go to the disk. */
   private static final long SPILL_BYTES = 2 << 20;
 
@@ -35,8 +39,14 @@ final class HistorySpool {
   /** So much of the room may hold what every pass has left behind, for a twin that starts late. */
   private static final int PASSED_PERCENT = 25;
 
-  private static final long IDLE_MILLIS = 30_000;
+  /** A pass is near if it is at most this many times as far behind as a pass reads ahead. */
+  private static final int NEAR_LOOKAHEADS = 2;
+
+  /** What every pass has left behind stays for this long, or up to twice that. */
+  private static final long IDLE_MILLIS = 15_000;
+
   private static final int BYTES_A_JOB = 256;
+  private static final long FEWEST_FACTS_LOGGED = 100_000;
   private static final int LISTS_KEPT = 16;
 
   /** The entries from {@code from} up to, but not including, {@code to}. */
@@ -55,6 +65,9 @@ final class HistorySpool {
     /** How many cursors are about to send it. It is not dropped meanwhile. */
     int pins;
 
+    /** Whether no pass has come to it since the last sweep. */
+    private boolean isIdle;
+
     private long heapBytes;
     private long diskBytes;
 
@@ -72,25 +85,24 @@ final class HistorySpool {
   private final LinkedHashMap<List<Subscription>, SubscriptionList> lists =
       new LinkedHashMap<>(16, 0.75f, true);
   private HistoryScanner.Pool pool;
+  private long factsRead;
   private long heapBytes;
   private long diskBytes;
 
   HistorySpool(Works works) {
     this.works = works;
 
-    idle = new Alarm(works.host().clock(), this::clear);
+    idle = new Alarm(works.host().clock(), this::sweep);
     pool = new HistoryScanner.Pool(works);
   }
 
   void open(HistoryCursor cursor) {
     cursors.add(cursor);
-    idle.cancel();
+    idle.within(IDLE_MILLIS);
   }
 
   void close(HistoryCursor cursor) {
-    if (cursors.remove(cursor) && cursors.isEmpty()) {
-      idle.within(IDLE_MILLIS);
-    }
+    cursors.remove(cursor);
   }
 
   /** Gives all its memory back. No cursor that is open may be used afterwards. */
@@ -106,6 +118,7 @@ final class HistorySpool {
   Segment segmentAt(long position, long limit) {
     if (segments.floorEntry(position) instanceof Map.Entry<Long, Segment> known
         && position < known.getValue().to) {
+      known.getValue().isIdle = false;
       return known.getValue();
     }
     Long next = segments.higherKey(position);
@@ -121,9 +134,13 @@ final class HistorySpool {
   HistoryJob evaluate(Segment segment, List<Subscription> wanted) {
     var all = new ArrayList<>(wanted);
     long end = works.log().length();
-    for (HistoryCursor other : cursors) {
+    long near = (segment.to - segment.from) * NEAR_LOOKAHEADS * works.workers().lookahead();
+    for (HistoryCursor other : fits(room() / 2) ? cursors : Set.<HistoryCursor>of()) {
       if (other.planned() < segment.to && end - other.planned() <= 2 * (end - segment.from)) {
-        all.addAll(other.lacking(segment));
+        boolean isNear = segment.from - other.planned() <= near;
+        other.lacking(segment).stream()
+            .filter(one -> isNear || !one.selector().isBulky())
+            .forEach(all::add);
       }
     }
     var job =
@@ -157,6 +174,7 @@ final class HistorySpool {
       spooled.spill();
     }
     segment.results.put(job, spooled);
+    factsRead += job.facts();
     segment.to = Math.min(segment.to, job.to());
     long onHeap =
         BYTES_A_JOB
@@ -171,9 +189,7 @@ final class HistorySpool {
 
   /** Drops first what no pass will come to, and then what the passes will come to last. */
   private void trim() {
-    long facts =
-        works.log().prefix(works.log().length()).marks().stream().mapToLong(Mark::count).sum();
-    long room = Math.max(MIN_BYTES, BYTES_A_STORED_FACT * facts);
+    long room = room();
     if (fits(room / 100 * PASSED_PERCENT)) {
       return;
     }
@@ -193,6 +209,39 @@ final class HistorySpool {
       }
       drop(segment);
     }
+  }
+
+  /** Programs may come so often that some pass is always open, so it goes by segment. */
+  private void sweep() {
+    long hindmost = cursors.stream().mapToLong(HistoryCursor::planned).min().orElse(Long.MAX_VALUE);
+    for (Segment segment : List.copyOf(segments.values())) {
+      if (segment.isIdle && segment.pins == 0 && segment.to <= hindmost) {
+        drop(segment);
+      }
+      segment.isIdle = true;
+    }
+    if (factsRead >= FEWEST_FACTS_LOGGED) {
+      LOG.info(
+          "backfills of the {} lane have read {} of {} facts again, and {} KiB are spooled",
+          works.lane().word(),
+          factsRead,
+          storedFacts(),
+          (heapBytes + diskBytes) >> 10);
+      factsRead = 0;
+    }
+    if (segments.isEmpty() && cursors.isEmpty()) {
+      clear();
+    } else {
+      idle.within(IDLE_MILLIS);
+    }
+  }
+
+  private long room() {
+    return Math.max(MIN_BYTES, BYTES_A_STORED_FACT * storedFacts());
+  }
+
+  private long storedFacts() {
+    return works.log().prefix(works.log().length()).marks().stream().mapToLong(Mark::count).sum();
   }
 
   private boolean fits(long room) {

@@ -192,6 +192,11 @@ final class RowProjection implements Selector {
     return new RowCollector(this, subscription.earliestSince(), scanner.shards());
   }
 
+  @Override
+  public boolean isBulky() {
+    return true;
+  }
+
   boolean isGuarded() {
     return guard.passesNothing() || !guard.alternatives().getFirst().conditions().isEmpty();
   }

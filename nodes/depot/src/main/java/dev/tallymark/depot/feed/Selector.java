@@ -29,6 +29,11 @@ interface Selector {
     return new Subscription(this, wanted.earliestSince(), Time.FOR_EVER);
   }
 
+  /** Whether it gives so much that reading the log again is cheaper than keeping that for long. */
+  default boolean isBulky() {
+    return false;
+  }
+
   /** Whether its readers can evaluate an entry themselves, if it gives too much to be shared. */
   default boolean mayBeLeftToReaders() {
     return false;

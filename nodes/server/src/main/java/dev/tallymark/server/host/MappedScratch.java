@@ -33,6 +33,7 @@ public final class MappedScratch implements Scratch, AutoCloseable {
   private static final long LARGE_RESERVE_BYTES = 3L << 30;
 
   private static final int LARGE_RESERVE_PART = 10;
+  private static final long MOST_IDLE_BYTES = 2 << 20;
 
   private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -94,11 +95,19 @@ public final class MappedScratch implements Scratch, AutoCloseable {
     firstWithRoom = 0;
     // One stays, or a state that wavers around a boundary would make a file each time.
     if (extent.isEmpty() && extents.stream().filter(Extent::isEmpty).count() > 1) {
-      extents.remove(extent);
-      byAddress.remove(extent.address());
-      // Unmapping takes tens of milliseconds.
-      Thread.startVirtualThread(() -> close(extent));
+      remove(extent);
     }
+    // But its pages stay in memory, of which a small depot has little.
+    if (takenBytes == 0 && extents.getFirst().writtenBytes() > MOST_IDLE_BYTES) {
+      remove(extents.getFirst());
+    }
+  }
+
+  private void remove(Extent extent) {
+    extents.remove(extent);
+    byAddress.remove(extent.address());
+    // Unmapping takes tens of milliseconds.
+    Thread.startVirtualThread(() -> close(extent));
   }
 
   /** Overwrites one page that has been given back, and says whether there was one. */

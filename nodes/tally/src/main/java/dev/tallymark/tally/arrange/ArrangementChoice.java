@@ -1,6 +1,7 @@
 package dev.tallymark.tally.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.RowSelection.Equality;
@@ -104,11 +105,18 @@ final class ArrangementChoice {
                 Comparator.comparing((SharedArrangement one) -> one.supply.filters().isWhole())
                     .thenComparingLong(one -> one.id))
             .orElse(null);
-    long since = Math.min(filter.since(), eldersSince(kin, filter, earliestKept));
+    boolean isAside =
+        (open == null || open.supply.isAside)
+            && kin.stream().anyMatch(elder -> shouldStay(elder, read, filter));
+    List<SharedArrangement> replaced = isAside ? List.of() : kin;
+    long since = Math.min(filter.since(), eldersSince(replaced, filter, earliestKept));
     List<Demand> demands = new ArrayList<>();
-    tablesOfSameRows(read, siblings, kin).forEach(table -> demands.add(new Demand(table, since)));
+    tablesOfSameRows(read, siblings, replaced).forEach(one -> demands.add(new Demand(one, since)));
     SharedArrangement chosen =
-        open != null && open.spec().covers(read.spec()) ? open : create(demands, open);
+        open != null && demands.stream().map(Demand::table).allMatch(open.spec()::covers)
+            ? open
+            : create(demands, open);
+    chosen.supply.isAside = isAside;
     if (patience > 0) {
       gathering.widened(chosen, open == null ? chosen : open, patience);
     } else {
@@ -116,7 +124,7 @@ final class ArrangementChoice {
     }
 
     if (filter.equalities().isEmpty()) {
-      demands.addAll(narrowerDemands(kin, read, since, earliestKept));
+      demands.addAll(narrowerDemands(replaced, read, since, earliestKept));
     }
     for (Demand demand : demands) {
       if (chosen.spec().covers(demand.table())) {
@@ -125,6 +133,23 @@ final class ArrangementChoice {
       }
     }
     return chosen;
+  }
+
+  /**
+   * Whether an arrangement of the same rows should keep its readers. Either the new table lacks
+   * only older rows, and can move there before its backfill ends, or no second copy would fit.
+   */
+  private boolean shouldStay(SharedArrangement elder, ArrangedRead read, Filter filter) {
+    if (elder.supply.mayGrow() || elder.supply.isAside || !elder.hasExactly(filter.equalities())) {
+      return false;
+    }
+    long window = read.windowMillis();
+    return !store.hasRoomForCopyOf(elder)
+        || (window != RetentionLag.UNBOUNDED
+            && window <= elder.windowMillis
+            && elder.supply.covers(read.spec(), filter.equalities())
+            && elder.floorFor(filter.equalities())
+                <= Saturating.subtract(intake.present(), window - 1));
   }
 
   /** It has room for the values of these tables, and takes the place of the open one. */

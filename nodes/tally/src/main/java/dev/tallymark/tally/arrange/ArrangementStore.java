@@ -167,6 +167,11 @@ final class ArrangementStore {
     return place.files().room();
   }
 
+  /** A copy may take half of what is free. */
+  boolean hasRoomForCopyOf(SharedArrangement one) {
+    return one.rows.diskBytes() <= freeBytes() / 2;
+  }
+
   /** Whether the rows have taken the last room, and no file is about to be deleted. */
   boolean hasFilledTheDisk() {
     return !live.isEmpty()

@@ -534,7 +534,7 @@ public final class Arrangements {
    * are few. Without them, each new program that reads everything would have all sent again.
    */
   private static boolean staysWhole(SharedArrangement one, long floor) {
-    return one.floor == Time.NEVER
+    return (one.floor == Time.NEVER || one.beginsBeforeTheLogs())
         && Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
   }
 

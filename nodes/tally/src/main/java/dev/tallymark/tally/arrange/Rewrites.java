@@ -169,6 +169,7 @@ final class Rewrites {
       if (one.floor > one.supply.unreadThrough) {
         one.supply.narrowedAt = OptionalLong.empty();
       } else if (readers.isEmpty()
+          && !isTooLargeToCopy(one)
           && one.supply.narrowedAt.stream().anyMatch(at -> at <= narrowedBy)) {
         readers = List.copyOf(one.readers);
       }
@@ -182,6 +183,11 @@ final class Rewrites {
       }
     }
     return Optional.empty();
+  }
+
+  /** The copy of a whole arrangement has all its rows, so it would only be given up. */
+  private boolean isTooLargeToCopy(SharedArrangement one) {
+    return one.supply.filters().isWhole() && !store.hasRoomForCopyOf(one);
   }
 
   /** Rows leave in the order in which they came, which an offsite limit cannot always wait for. */

@@ -123,6 +123,10 @@ public final class RowIntake {
     return store.room() != RowRoom.AMPLE;
   }
 
+  public long freeBytes() {
+    return store.freeBytes();
+  }
+
   public boolean isAnyBehind() {
     return !frontier.backfilling().isEmpty();
   }

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.FutureRows;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One arrangement of a twin, with its readers, and how far it reaches. */
 final class SharedArrangement {
   private static final long IN_STEP_MILLIS = 500;
+  private static final long NO_ROWS_MILLIS = 3_600_000;
 
   final long id;
   final Arrangement rows;
@@ -91,6 +93,13 @@ final class SharedArrangement {
   /** Where its history begins. The floor may lie far before the depots' first facts. */
   long oldestClock() {
     return Math.max(floor, rows.leastClock());
+  }
+
+  /** Whether its floor lies so far before its first row that no depot seems to have older ones. */
+  boolean beginsBeforeTheLogs() {
+    return supply.filters().isWhole()
+        && rows.rows() > 0
+        && Saturating.subtract(rows.leastClock(), floor) > NO_ROWS_MILLIS;
   }
 
   /**

@@ -23,11 +23,12 @@ final class Succession {
 
   /**
    * The broadest first. Of those, a whole one that must keep its rows for ever anyway, and then the
-   * newest, which has all the columns of its elders.
+   * newest, which has all the columns of its elders. One that stands aside comes last.
    */
   static Comparator<SharedArrangement> preferenceFor(List<Equality> equalities) {
     return Comparator.comparingInt(
             (SharedArrangement one) -> one.supply.filters().fewestTests(equalities).orElseThrow())
+        .thenComparing(one -> one.supply.isAside)
         .thenComparing(one -> !(one.supply.filters().isWhole() && one.keepsForEver()))
         .thenComparingLong(one -> -one.id);
   }
@@ -53,6 +54,7 @@ final class Succession {
 
   private static boolean mayLengthen(ArrangementReader reader, SharedArrangement one) {
     return one.hasOneFilter()
+        && !one.supply.isAside
         && one.supply.covers(reader.input.read().spec(), reader.equalities)
         && reader.mayReach(one);
   }

@@ -35,6 +35,9 @@ final class Supply {
   /** Whether its first rows came from other arrangements. */
   boolean isCopy;
 
+  /** Whether it is only for the tables that chose it, and takes no readers from others. */
+  boolean isAside;
+
   /** Whether all its readers can move to other arrangements as soon as those have caught up. */
   boolean isSuperseded;
 

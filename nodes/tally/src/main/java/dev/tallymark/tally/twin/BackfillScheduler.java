@@ -65,7 +65,14 @@ final class BackfillScheduler {
     look = new Alarm(context.host().clock(), this::look);
     rows =
         new RowBackfills(
-            context.host(), context.place(), context.frontier(), () -> ++lastNumber, turn);
+            new RowPass.Context(
+                context.host(),
+                context.place(),
+                context.frontier(),
+                context.frontier().rows(),
+                context.evaluations()::arePassingOnAClose),
+            () -> ++lastNumber,
+            turn);
   }
 
   /** A seal of the depot's live flow has named programs or arrangements that are far behind. */
@@ -182,7 +189,7 @@ final class BackfillScheduler {
       }
     }
     mostFacts = Math.max(mostFacts, context.frontier().coverage(depot).usual().closedFacts());
-    for (long program : others.filter(id -> !planner.has(id))) {
+    for (long program : others.without(planner.waiting())) {
       if (context.budgets().isHeld(program)) {
         assigned.remove(depot);
       } else {

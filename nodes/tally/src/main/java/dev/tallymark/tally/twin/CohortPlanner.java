@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.link.ProgramSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which programs share a pass over the depots' logs, and when it starts. A pass costs about
@@ -69,6 +71,7 @@ final class CohortPlanner {
   private final Map<Kind, Gathering> gatherings = new LinkedHashMap<>();
   private final Set<Long> waiting = new HashSet<>();
   private final LongUnaryOperator crowdHoldsUntil;
+  private @Nullable ProgramSet sorted;
   private long lastAddedAt;
 
   /** The function tells until when a pass waits for a crowd, from when it was first wanted. */
@@ -82,11 +85,15 @@ final class CohortPlanner {
         .programs
         .add(program);
     waiting.add(program);
+    sorted = null;
     lastAddedAt = now;
   }
 
-  boolean has(long program) {
-    return waiting.contains(program);
+  ProgramSet waiting() {
+    if (sorted == null) {
+      sorted = ProgramSet.of(waiting);
+    }
+    return sorted;
   }
 
   boolean isEmpty() {
@@ -109,6 +116,7 @@ final class CohortPlanner {
     for (Start start : due) {
       gatherings.remove(start.kind);
       waiting.removeAll(start.programs);
+      sorted = null;
     }
     return due;
   }

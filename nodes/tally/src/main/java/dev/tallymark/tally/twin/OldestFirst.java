@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +32,15 @@ final class OldestFirst<F extends OldestFirst.Flow> {
   private static final int FLOWS_A_CHOICE = 16;
 
   private final Deque<F> chosen = new ArrayDeque<>();
+  private final long leadMillis;
+
+  OldestFirst() {
+    this(LEAD_MILLIS);
+  }
+
+  OldestFirst(long leadMillis) {
+    this.leadMillis = leadMillis;
+  }
 
   /** The flow whose next message should be taken, if there is one. */
   Optional<F> next(Collection<F> flows, long stateBytes, long now) {
@@ -57,11 +67,17 @@ final class OldestFirst<F extends OldestFirst.Flow> {
         ready.add(flow);
       }
     }
-    long limit = stateBytes > SMALL_STATE_BYTES ? leadOf(slowest) : Time.FOR_EVER;
+    long limit =
+        stateBytes > SMALL_STATE_BYTES ? Saturating.add(slowest, leadMillis) : Time.FOR_EVER;
     ready.removeIf(flow -> flow.horizon() > limit);
     ready.sort(Comparator.comparingLong(Flow::horizon));
     chosen.addAll(ready.subList(0, Math.ceilDiv(ready.size(), FLOWS_A_CHOICE)));
     return Optional.ofNullable(chosen.poll());
+  }
+
+  /** A flow that is further back may have got a message since the last choice. */
+  void chooseAgain() {
+    chosen.clear();
   }
 
   /** It is no longer among the flows. */

@@ -3,8 +3,6 @@ package dev.tallymark.tally.twin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Alarm;
-import dev.tallymark.node.Host;
-import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayDeque;
@@ -38,11 +36,11 @@ final class RowBackfills {
   private final Deque<RowPass> passes = new ArrayDeque<>();
 
   /** {@code numbers} gives each flow's route a number that no other backfill of the twin has. */
-  RowBackfills(Host host, LaneShard place, Frontier frontier, LongSupplier numbers, Alarm turn) {
-    context = new RowPass.Context(host, place, frontier, frontier.rows());
+  RowBackfills(RowPass.Context context, LongSupplier numbers, Alarm turn) {
+    this.context = context;
     this.numbers = numbers;
     this.turn = turn;
-    look = new Alarm(host.clock(), this::look);
+    look = new Alarm(context.host().clock(), this::look);
   }
 
   /** A seal of some live flow has named arrangements that are far behind. */

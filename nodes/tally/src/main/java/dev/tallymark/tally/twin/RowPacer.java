@@ -14,10 +14,12 @@ final class RowPacer {
   private static final long ROW_PACE_MILLIS = 10;
 
   /**
-   * Pacing visits each depot for each arrangement that is short of room, so it waits longer for so
-   * many.
+   * Pacing visits each depot for each arrangement that is behind or short of room, so it waits
+   * longer for so many.
    */
   private static final int PLACES_A_MILLI = 50;
+
+  private static final int USUAL_BACKFILLS = 8;
 
   private final Clock clock;
   private final RowIntake rows;
@@ -46,7 +48,7 @@ final class RowPacer {
     List<String> all = depots.get();
     RowPace pace = rows.pace(all, isHeard, clock.steadyMillis());
     terms.setRowPace(pace);
-    places = (long) all.size() * (1 + pace.stops().size());
+    places = (long) all.size() * (USUAL_BACKFILLS + pace.stops().size());
     if (!pace.equals(RowPace.FREE) || rows.isAnyBehind()) {
       soon();
     }

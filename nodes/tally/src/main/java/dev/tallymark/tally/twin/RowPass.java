@@ -18,8 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * hub would pin them all.
  */
 final class RowPass implements BackfillFlow.Owner {
-  record Context(Host host, LaneShard place, Frontier frontier, RowIntake rows) {}
+  /** {@code isUrgent} tells whether live answers are waiting for the twin. */
+  record Context(
+      Host host, LaneShard place, Frontier frontier, RowIntake rows, BooleanSupplier isUrgent) {}
 
   /** A message of rows that has been taken from its flow, and is yet to be appended. */
   private static final class Message {
@@ -50,6 +52,20 @@ final class RowPass implements BackfillFlow.Owner {
   /** Packed. That is about a millisecond, which is how long it can keep live programs waiting. */
   private static final int BYTES_A_WORKER = 32 << 10;
 
+  /** Otherwise it takes this many times as much, since it is dear to wake the workers. */
+  private static final int CALM_FACTOR = 4;
+
+  /** While room is short, a turn takes this part of the room that is left beyond the least. */
+  private static final int ROOM_PART = 256;
+
+  private static final long LEAST_ROOM_BYTES = 64 << 20;
+
+  /**
+   * How far a depot may be ahead of the slowest, in event time. The hub needs many round trips for
+   * one close, and the others' rows keep the twin busy meanwhile.
+   */
+  private static final long LEAD_MILLIS = 1_200_000;
+
   private static final int MOST_MESSAGES_A_TURN = 256;
 
   /** A depot that is heard, but sends nothing for so long, is no longer waited for. */
@@ -59,7 +75,7 @@ final class RowPass implements BackfillFlow.Owner {
   private final long number;
   private final long beganAt;
   private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
-  private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>();
+  private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>(LEAD_MILLIS);
   private final List<Message> taken = new ArrayList<>();
   private final Set<BackfillFlow> moved = new LinkedHashSet<>();
   private ProgramSet members;
@@ -144,11 +160,7 @@ final class RowPass implements BackfillFlow.Owner {
     if (waits || !mayTake) {
       return false;
     }
-    int messages = 0;
-    int bytes = context.rows.isShortOfRoom() ? 1 : BYTES_A_WORKER * context.host.workers().count();
-    while (takenBytes < bytes && messages < MOST_MESSAGES_A_TURN && takeMessage()) {
-      messages++;
-    }
+    int messages = takeMessages();
     appendTaken();
     for (BackfillFlow flow : List.copyOf(moved)) {
       flow.publish();
@@ -212,16 +224,43 @@ final class RowPass implements BackfillFlow.Owner {
     context.frontier.rowsBackfilled(depot, some, claimed.usual());
   }
 
-  private boolean takeMessage() {
-    Optional<BackfillFlow> next =
-        oldestFirst.next(flows.values(), this::mayGoOn, Long.MAX_VALUE, now());
-    try {
-      next.ifPresent(BackfillFlow::takeNext);
-    } catch (In.Malformed _) {
-      refuse(next.orElseThrow());
+  /** Takes all that the hindmost flow has of one close, then of the next. Returns how many. */
+  private int takeMessages() {
+    long bytes = bytesATurn();
+    int messages = 0;
+    oldestFirst.chooseAgain();
+    BackfillFlow flow = null;
+    for (; takenBytes < bytes && messages < MOST_MESSAGES_A_TURN; messages++) {
+      if (flow == null) {
+        flow = oldestFirst.next(flows.values(), this::mayGoOn, Long.MAX_VALUE, now()).orElse(null);
+      }
+      if (flow == null) {
+        mayTake = false;
+        break;
+      }
+      flow = takeFrom(flow) ? flow : null;
     }
-    mayTake = next.isPresent();
-    return mayTake;
+    return messages;
+  }
+
+  private long bytesATurn() {
+    long usual = (long) BYTES_A_WORKER * context.host.workers().count();
+    long most = context.isUrgent.getAsBoolean() ? usual : CALM_FACTOR * usual;
+    return context.rows.isShortOfRoom()
+        ? Math.clamp((context.rows.freeBytes() - LEAST_ROOM_BYTES) / ROOM_PART, 1, most)
+        : most;
+  }
+
+  /** Says whether the flow has more of the same close. */
+  private boolean takeFrom(BackfillFlow flow) {
+    long horizon = flow.horizon();
+    try {
+      flow.takeNext();
+    } catch (In.Malformed _) {
+      refuse(flow);
+      return false;
+    }
+    return flow.horizon() == horizon && !flow.queue().isEmpty();
   }
 
   /** It stops only if no member waits for it, or two depots could wait for each other (I5). */

@@ -143,6 +143,19 @@ class SupplyTest {
   }
 
   @Test
+  void aLongerLookBackAloneMovesNoOtherReaderAndFetchesNoneOfTheirColumns() throws IOException {
+    add(", x: v", 24, 60 * HOUR);
+    pass(5_000);
+
+    add("", 1, 0);
+    pass(5_000);
+
+    assertThat(ordered())
+        .extracting(wanted -> wanted.spec().columns())
+        .containsExactly(List.of(0, 2, 3), List.of(0, 2));
+  }
+
+  @Test
   void aRowThatTwoUnionsHaveIsKeptOnceWhenTheyAreMerged() throws IOException {
     add(", x: 1, y: v", 24, PRESENT);
     send(List.of("both", PRESENT, 1L, 2L), List.of("only x", PRESENT, 1L, 0L));
