@@ -64,13 +64,16 @@ import org.jspecify.annotations.Nullable;
  * {@code chosen}, each program gets the plan that a fleet of the target's size would choose.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
- * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours,
- * apart from those marked "before". They run from decoding messages to deriving answers. Flows,
- * outboxes and the disk are left out. One engine stands for a program's engines at all depots, and
- * is counted with the program.
+ * depots. The first five sixths of the hours come as a backfill does, an hour of each depot at a
+ * time, and their figures are marked "before". The others are for up to 300 closes of the last
+ * sixth. They run from decoding messages to deriving answers. Flows, outboxes and the disk are left
+ * out. One engine stands for a program's engines at all depots, and is counted with the program.
  */
 public final class SharingCosts {
-  private static final long FACTS_PER_CLOSE = 10_000;
+  /** One second of one node's facts at the full size. */
+  private static final long FACTS_PER_CLOSE = 2_778;
+
+  private static final int MOST_LIVE_CLOSES = 300;
   private static final long HOUR = 3_600_000;
   private static final int SHARDS = 4;
 
@@ -153,28 +156,34 @@ public final class SharingCosts {
     var roster = new Roster(traffic.geography().depots());
     long step = Math.max(1, FACTS_PER_CLOSE * HOUR / profile.factsPerHour());
     long measuredFrom = end - end / 6;
+    long last = Math.min(end, measuredFrom + MOST_LIVE_CLOSES * step);
     long facts = 0;
-    for (long time = step; time <= end; time += step) {
-      if (time - step < measuredFrom) {
-        earlierSharedNanos += sharedNanos;
-        earlierFacts += facts;
-        sharedNanos = 0;
-        facts = 0;
-        tenants.forEach(Tenant::startMeasuring);
-      }
-      var uploaded = new ArrayList<Fact>();
-      traffic.until(time, upload -> uploaded.addAll(upload.facts()));
+    for (long time = 0; time < last; ) {
+      time = time < measuredFrom ? Math.min(time + HOUR, measuredFrom) : time + step;
+      var byDepot = new TreeMap<String, List<Fact>>();
+      traffic.until(
+          time,
+          upload -> byDepot.computeIfAbsent(upload.depot(), _ -> new ArrayList<>()).addAll(upload.facts()));
+      List<Fact> uploaded = byDepot.values().stream().flatMap(List::stream).toList();
       facts += uploaded.size();
       byte[] body = depots.of(uploaded, arrangements.intake().order("").arrangements(), time);
       turn(
           depots,
           body,
           Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
+      if (time == measuredFrom) {
+        earlierSharedNanos = sharedNanos;
+        earlierFacts = facts;
+        sharedNanos = 0;
+        facts = 0;
+        tenants.forEach(Tenant::startMeasuring);
+      }
     }
     report(facts);
   }
 
   private void turn(Extracted depots, byte[] body, Cut cut) {
+    long ofTenants = sum(tenants, tenant -> tenant.nanos);
     long start = cpuNanos();
     List<Item> items = Item.readAll(body);
     RowIntake intake = arrangements.intake();
@@ -188,7 +197,8 @@ public final class SharingCosts {
     var reach = new Reach(cut.horizon() + HOUR, 0, List.of(), cut.horizon(), List.of());
     intake.sealed("", DepotClaim.ofBackfill(new Coverage(reach, new TreeMap<>()), true), 0);
     intake.restrict(new Mostly<>(cut), new Mostly<>(cut));
-    sharedNanos += cpuNanos() - start;
+    arrangements.poll();
+    sharedNanos += cpuNanos() - start - (sum(tenants, tenant -> tenant.nanos) - ofTenants);
     tenants.forEach(tenant -> tenant.workAtDepots(depots, cut));
     tenants.forEach(tenant -> tenant.work(cut));
     start = cpuNanos();
@@ -216,11 +226,10 @@ public final class SharingCosts {
     long[] each = tenants.stream().mapToLong(tenant -> tenant.nanos).sorted().toArray();
     Arrangements.Census census = arrangements.census();
     System.out.printf(
-        "%d arrangements: %d rows, %d MiB, %d ns a fact. The median program: %.1f ns a fact.%n",
+        "%d arrangements: %d rows, %d MiB, %d ns a fact before, %d since. The median program: %.1f ns a fact.%n",
         census.arrangements(),
         census.rows(),
-        census.bytes() >> 20,
-        sharedNanos / facts,
+        census.bytes() >> 20, earlierSharedNanos / earlierFacts, sharedNanos / facts,
         (double) each[each.length / 2] / facts);
     System.out.printf(
         "In all %d ns a fact before, %d since, %d MiB, %d answers%n",

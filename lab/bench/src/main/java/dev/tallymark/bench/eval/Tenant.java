@@ -1,5 +1,6 @@
 package dev.tallymark.bench.eval;
 
+import dev.tallymark.engine.Due;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -15,7 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The engines of one program on a twin that has only one shard, and no network or disk. */
+/**
+ * The engines of one program on a twin that has only one shard, and no network or disk. As there,
+ * it sleeps until it is given a tuple or a cut that it awaits.
+ */
 final class Tenant implements InputOwner {
   private static final long SLICE = 8_000;
 
@@ -25,6 +29,8 @@ final class Tenant implements InputOwner {
   long nanos;
   long earlierNanos;
   private long depotBytes;
+  private boolean isAwake = true;
+  private List<Due> dues = List.of();
   private final Planned planned;
   private final List<Engine> engines = new ArrayList<>();
 
@@ -46,10 +52,17 @@ final class Tenant implements InputOwner {
 
   /** Works until it is at rest under the cut, and counts the thread's CPU time. */
   void work(Cut cut) {
+    if (!isAwake && dues.stream().noneMatch(due -> due.isReachedBy(cut))) {
+      return;
+    }
     long start = SharingCosts.cpuNanos();
-    for (Engine engine : engines) {
-      engine.advance(cut);
-      while (!engine.run(SLICE)) {}
+    if (isAwake || engines.stream().anyMatch(engine -> engine.awaits(cut))) {
+      for (Engine engine : engines) {
+        engine.advance(cut);
+        while (!engine.run(SLICE)) {}
+      }
+      dues = engines.stream().map(Engine::due).toList();
+      isAwake = false;
     }
     nanos += SharingCosts.cpuNanos() - start;
   }
@@ -59,6 +72,7 @@ final class Tenant implements InputOwner {
     if (planned.outline().remainder().isPresent()) {
       long start = SharingCosts.cpuNanos();
       depotBytes = depots.runRemainder(planned, cut, this::pass);
+      wake();
       nanos += SharingCosts.cpuNanos() - start;
     }
   }
@@ -86,7 +100,8 @@ final class Tenant implements InputOwner {
 
   @Override
   public void handed(byte[] values) {
-    handed++;
+ handed++;
+ wake();
   }
 
   @Override
@@ -98,16 +113,21 @@ final class Tenant implements InputOwner {
   public void sifted(int rows) {}
 
   @Override
-  public void wake() {}
+  public void wake() {
+ isAwake = true;
+ }
 
   @Override
   public boolean isAtRest() {
-    return true;
+ return !isAwake;
   }
 
   @Override
   public boolean poll(ArrangedEngine engine, long fuel) {
-    return engine.poll(fuel);
+    long start = SharingCosts.cpuNanos();
+    boolean hasWork = engine.poll(fuel);
+    nanos += SharingCosts.cpuNanos() - start;
+    return hasWork;
   }
 
   @Override
