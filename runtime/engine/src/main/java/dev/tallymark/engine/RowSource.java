@@ -1,5 +1,6 @@
 package dev.tallymark.engine;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,4 +30,7 @@ public interface RowSource {
   long greatestClock();
 
   Search newSearch();
+
+  /** Brings into the cache what searches for these keys will read. Only a hint. */
+  default void prefetch(List<byte[]> keys) {}
 }

@@ -47,10 +47,10 @@ import java.util.function.BiConsumer;
 final class Extracted {
   private record Guard(String stream, int column, Object value) {}
 
-  private record Sender(long extract, Engine engine, List<Tuple> sent) {}
+  private record Sender(long extract, long since, Engine engine, List<Tuple> sent) {}
 
   /** What one program keeps at all the depots, and the facts that wait for it. */
-  private record Remainder(Engine engine, List<Encoded> facts, List<Sent> sent) {}
+  private record Remainder(Engine engine, long since, List<Encoded> facts, List<Sent> sent) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Encoded(int stream, byte[] values) {}
@@ -68,6 +68,11 @@ final class Extracted {
     schema = genesis.schema();
     var extracts = new LinkedHashMap<Long, Extract>();
     programs.forEach(one -> one.extracts().forEach(extract -> extracts.put(extract.id(), extract)));
+    var since = new HashMap<Long, Long>();
+    programs.forEach(
+        one ->
+            one.extracts()
+                .forEach(extract -> since.merge(extract.id(), one.program().since(), Math::min)));
     for (Extract extract : extracts.values()) {
       Stage stage = extract.form().stage(schema);
       for (Step step : stage.strata().stream().flatMap(List::stream).toList()) {
@@ -79,7 +84,7 @@ final class Extracted {
       var setup = new Engine.Setup(schema, stage, genesis.statics(), Time.NEVER);
       int[] blinded = Blinder.columnsOf(stage)[0];
       Engine engine = Engines.create(setup, (_, tuple) -> sent.add(blinder.blind(tuple, blinded)));
-      senders.add(new Sender(extract.id(), engine, sent));
+      senders.add(new Sender(extract.id(), requireNonNull(since.get(extract.id())), engine, sent));
     }
     programs.forEach(one -> one.outline().remainder().ifPresent(left -> add(one, left, genesis)));
   }
@@ -104,7 +109,8 @@ final class Extracted {
                     new Sent(
                         program.send(0, left.sends().get(send)),
                         blinder.blind(tuple, blinded[send]))));
-    remainders.put(program.id(), new Remainder(engine, new ArrayList<>(), sent));
+    remainders.put(
+        program.id(), new Remainder(engine, program.program().since(), new ArrayList<>(), sent));
   }
 
   /** Gives a program's engine at the depots its facts so far, and returns the size of its state. */
@@ -148,10 +154,15 @@ final class Extracted {
       for (int column = -1; column < values.size(); column++) {
         var guard = new Guard(fact.stream(), column, column < 0 ? "" : values.get(column));
         for (long program : guardedRemainders.getOrDefault(guard, Set.of())) {
-          requireNonNull(remainders.get(program)).facts.add(new Encoded(stream, encoded));
+          Remainder left = requireNonNull(remainders.get(program));
+          if (clock >= left.since) {
+            left.facts.add(new Encoded(stream, encoded));
+          }
         }
         for (int sender : guarded.getOrDefault(guard, Set.of())) {
-          senders.get(sender).engine.fact(schema.streamNumber(fact.stream()), encoded);
+          if (clock >= senders.get(sender).since) {
+            senders.get(sender).engine.fact(stream, encoded);
+          }
         }
       }
     }

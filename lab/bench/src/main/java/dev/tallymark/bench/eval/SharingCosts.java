@@ -163,7 +163,10 @@ public final class SharingCosts {
       var byDepot = new TreeMap<String, List<Fact>>();
       traffic.until(
           time,
-          upload -> byDepot.computeIfAbsent(upload.depot(), _ -> new ArrayList<>()).addAll(upload.facts()));
+          upload ->
+              byDepot
+                  .computeIfAbsent(upload.depot(), _ -> new ArrayList<>())
+                  .addAll(upload.facts()));
       List<Fact> uploaded = byDepot.values().stream().flatMap(List::stream).toList();
       facts += uploaded.size();
       byte[] body = depots.of(uploaded, arrangements.intake().order("").arrangements(), time);
@@ -229,7 +232,9 @@ public final class SharingCosts {
         "%d arrangements: %d rows, %d MiB, %d ns a fact before, %d since. The median program: %.1f ns a fact.%n",
         census.arrangements(),
         census.rows(),
-        census.bytes() >> 20, earlierSharedNanos / earlierFacts, sharedNanos / facts,
+        census.bytes() >> 20,
+        earlierSharedNanos / earlierFacts,
+        sharedNanos / facts,
         (double) each[each.length / 2] / facts);
     System.out.printf(
         "In all %d ns a fact before, %d since, %d MiB, %d answers%n",
@@ -268,7 +273,9 @@ public final class SharingCosts {
     var examples = new ArrayList<Source>();
     try (Stream<Path> files = Files.list(northgate.resolve("programs"))) {
       for (Path file : files.sorted().toList()) {
-        examples.add(new Source("northgate_" + file.getFileName(), Files.readString(file)));
+        Path variant = northgate.resolve("benchmark").resolve(file.getFileName());
+        String text = Files.readString(Files.exists(variant) ? variant : file);
+        examples.add(new Source("northgate_" + file.getFileName(), text));
       }
     }
     return Stream.concat(

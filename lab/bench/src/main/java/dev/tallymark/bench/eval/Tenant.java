@@ -1,7 +1,7 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.engine.Due;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
@@ -100,8 +100,8 @@ final class Tenant implements InputOwner {
 
   @Override
   public void handed(byte[] values) {
- handed++;
- wake();
+    handed++;
+    wake();
   }
 
   @Override
@@ -114,12 +114,12 @@ final class Tenant implements InputOwner {
 
   @Override
   public void wake() {
- isAwake = true;
- }
+    isAwake = true;
+  }
 
   @Override
   public boolean isAtRest() {
- return !isAwake;
+    return !isAwake;
   }
 
   @Override

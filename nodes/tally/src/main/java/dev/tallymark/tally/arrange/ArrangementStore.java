@@ -6,7 +6,6 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementContext;
 import dev.tallymark.engine.arrange.ArrangementLimits;
-import dev.tallymark.engine.arrange.KeyFilter;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.seal.In;
@@ -57,7 +56,7 @@ final class ArrangementStore {
 
   private long seed;
   private ArrangementContext context;
-  private KeyFilter earlyKeys = new KeyFilter(1);
+
   private long nextId;
 
   private boolean mayHaveOldRows = true;
@@ -101,18 +100,7 @@ final class ArrangementStore {
 
   SharedArrangement create(ArrangementSpec spec, long floor) {
     LOG.info("Ordering arrangement {} from {} on: {}", nextId, floor, spec);
-    SharedArrangement created = add(nextId++, new Arrangement(schema.get(), spec, context), floor);
-    watchArrivals(created, floor);
-    return created;
-  }
-
-  /** Those that are still being watched keep the filter that they share. */
-  private void watchArrivals(SharedArrangement one, long expectedThrough) {
-    if (live.values().stream().noneMatch(other -> other.rows.arrivals().isRunning())) {
-      earlyKeys = new KeyFilter(limits.earlyKeys());
-    }
-    one.rows.arrivals().start(earlyKeys);
-    one.rows.arrivals().expectThrough(expectedThrough);
+    return add(nextId++, new Arrangement(schema.get(), spec, context), floor);
   }
 
   /** No program of a checkpoint that is under way may read it. */

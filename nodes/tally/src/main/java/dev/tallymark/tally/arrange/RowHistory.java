@@ -95,26 +95,12 @@ public final class RowHistory {
 
   /** Notes how far each backfill has come. */
   void follow(Predicate<String> isHeard) {
-    long present = frontier.backfilling().isEmpty() ? Time.NEVER : frontier.medianClose();
+
     for (SharedArrangement one : store.all()) {
-      if (!frontier.backfilling().contains(one.id)) {
-        one.rows.arrivals().stop();
-      } else if (one.rows.rows() > 0) {
+      if (frontier.backfilling().contains(one.id) && one.rows.rows() > 0) {
         frontier.slowestClose(one.id, isHeard).ifPresent(close -> one.backfilledThrough = close);
-        expectRows(one, present);
       }
     }
-  }
-
-  /**
-   * Depots go somewhat past the slowest, and at first nobody knows where their logs begin. So a row
-   * is early only if it is nearer to the present than to the slowest, and within an hour of the
-   * present.
-   */
-  static void expectRows(SharedArrangement one, long present) {
-    long reached = Math.max(one.floor, one.backfilledThrough);
-    long halfway = Math.max(reached, reached / 2 + present / 2);
-    one.rows.arrivals().expectThrough(Math.max(halfway, Saturating.subtract(present, LEAD_MILLIS)));
   }
 
   private SharedArrangement get(long id) {

@@ -404,14 +404,13 @@ public final class RowIntake {
 
   void added(SharedArrangement arrangement) {
     frontier.add(arrangement.id);
-    RowHistory.expectRows(arrangement, present());
   }
 
   /** The arrangement now has all the rows that it wants of those others. */
   void inherit(SharedArrangement copy, Collection<SharedArrangement> sources) {
     frontier.inherit(copy.id, sources.stream().map(one -> one.id).toList());
     copy.supply.phase = Supply.Phase.ORDERED;
-    copy.rows.arrivals().stop();
+
     reorder();
   }
 

@@ -3,6 +3,7 @@ package dev.tallymark.engine.arrange;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.UnusedKeys;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -54,6 +55,9 @@ public final class ArrangedEngine implements Engine {
         var table =
             new ArrangedTable(
                 plain.schema(), read.spec(), read.since(plain.since()), choice.apply(read));
+        if (UnusedKeys.isUnused(read, plain.stage())) {
+          table.leaveKeysOut();
+        }
         tables.put(read.relation(), table);
       }
       Stage stage = plain.stage();
@@ -244,6 +248,7 @@ public final class ArrangedEngine implements Engine {
 
   public void close() {
     inputs.forEach(ArrangedInput::close);
+    history.close();
   }
 
   @Override
@@ -257,6 +262,14 @@ public final class ArrangedEngine implements Engine {
   public boolean run(long fuel) {
     if (!runEngine(fuel)) {
       return false;
+    }
+    if (pending != null && inputs.stream().noneMatch(ArrangedInput::holdsCutBack)) {
+      engine.advance(pending);
+      pending = null;
+      handedSinceCut = 0;
+      if (!runEngine(fuel)) {
+        return false;
+      }
     }
     if (pending == null) {
       // Rows that keep coming must not keep a cut waiting.
@@ -515,7 +528,7 @@ public final class ArrangedEngine implements Engine {
   }
 
   private long inputBytes() {
-    long bytes = 0;
+    long bytes = history.bytes();
     for (ArrangedInput input : inputs) {
       bytes += input.bytes();
     }

@@ -34,17 +34,36 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** A sleeping program is woken this many times in a window, to let old rows go. */
   private static final int RELEASES_PER_WINDOW = 64;
 
-  private final Schema schema;
+  /** In place of the number of a stream. */
+  private static final int TICKS = -1;
+
   private final ArrangedRead read;
   private final ArrangedTable table;
+  private final long stepMillis;
+  private final int[] lagStreams;
+  private final long[] lagMillis;
+
+  /** The number of its own stream. */
+  final int stream;
+
+  /** That of the stream which its candidates wait for. Without a delay, its own. */
+  final int delayStream;
 
   /** The cut under which the engine has forgotten its own state, and drops repeats. */
   private @Nullable Cut settled;
 
   ArrangedInput(Schema schema, ArrangedRead read, ArrangedTable table) {
-    this.schema = schema;
+
     this.read = read;
     this.table = table;
+    stream = read.spec().stream();
+    stepMillis = Math.max(1, read.windowMillis() / RELEASES_PER_WINDOW);
+    lagStreams =
+        read.retention().stream()
+            .mapToInt(lag -> lag.stream().map(schema::streamNumber).orElse(TICKS))
+            .toArray();
+    lagMillis = read.retention().stream().mapToLong(RetentionLag::millis).toArray();
+    delayStream = read.delay().map(delay -> schema.streamNumber(delay.stream())).orElse(stream);
   }
 
   public final ArrangedRead read() {
@@ -56,7 +75,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   /** How far every depot had closed this table's stream in the last cut that the engine settled. */
   public final long settledThrough() {
-    return settledClose(ownStream());
+    return settledClose(stream);
   }
 
   public abstract boolean hasNewRows();
@@ -81,6 +100,11 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   abstract OptionalLong awaitedClose();
 
   abstract boolean hasRowsDue();
+
+  /** Whether the engine needs some of those before it is given the cut. Others are due early. */
+  boolean holdsCutBack() {
+    return hasRowsDue();
+  }
 
   /** Does a little of what is due, and returns how many rows it looked at. */
   abstract int siftNext(RowBatch batch, Receiver survivors);
@@ -126,14 +150,14 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   /** A row that arrives now with an earlier clock is a repeat. */
   final long firstIncomplete() {
-    return Math.max(table.since(), after(settledClose(ownStream())));
+    return Math.max(table.since(), after(settledClose(stream)));
   }
 
   /** The least clock of a row that is not spent, if those from {@code unread} on are needed too. */
   final long retainedFrom(long unread) {
     long floor = unread;
-    for (RetentionLag lag : read.retention()) {
-      floor = Math.min(floor, after(before(settledClose(lag.stream()), lag.millis())));
+    for (int i = 0; i < lagStreams.length; i++) {
+      floor = Math.min(floor, after(before(settledClose(lagStreams[i]), lagMillis[i])));
     }
     return Math.max(floor, table.since());
   }
@@ -162,32 +186,30 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   /** Asks to be woken when its floor could rise by a step. */
   final void addStepsTo(Due due) {
-    addStep(due, ownStream());
-    read.retention().forEach(lag -> addStep(due, lag.stream()));
-    read.delay().ifPresent(delay -> addStep(due, Optional.of(delay.stream())));
+    addStep(due, stream);
+    addStep(due, delayStream);
+    for (int other : lagStreams) {
+      addStep(due, other);
+    }
   }
 
-  /** How far every depot has closed the stream. Without one, how far ticks are known. */
-  final long settledClose(Optional<String> stream) {
+  /** How far every depot has closed the stream with this number, or how far ticks are known. */
+  final long settledClose(int number) {
     if (settled == null) {
       return Time.NEVER;
     }
-    return stream.isPresent()
-        ? settled.through(schema.streamNumber(stream.get()))
-        : settled.ticksKnownThrough();
+    return number == TICKS ? settled.ticksKnownThrough() : settled.through(number);
   }
 
-  final Optional<String> ownStream() {
-    return Optional.of(schema.streams().get(read.spec().stream()).name());
-  }
-
-  private void addStep(Due due, Optional<String> stream) {
-    long closed = settledClose(stream);
-    if (closed != Time.FOR_EVER) {
-      long time = Saturating.add(closed, Math.max(1, read.windowMillis() / RELEASES_PER_WINDOW));
-      stream.ifPresentOrElse(
-          name -> due.awaitClose(schema.streamNumber(name), Depots.ALL, time),
-          () -> due.awaitTicks(time));
+  private void addStep(Due due, int number) {
+    long closed = settledClose(number);
+    if (closed == Time.FOR_EVER) {
+      return;
+    }
+    if (number == TICKS) {
+      due.awaitTicks(Saturating.add(closed, stepMillis));
+    } else {
+      due.awaitClose(number, Depots.ALL, Saturating.add(closed, stepMillis));
     }
   }
 }

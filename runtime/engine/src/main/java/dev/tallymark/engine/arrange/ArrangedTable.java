@@ -2,10 +2,15 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.RowSource;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.key.ClockIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -18,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * arrangement may have rows that fail the view's guards. The plan's steps test those again.
  */
 final class ArrangedTable implements RowSource {
+  /** So many rows of a key are loaded ahead of a search. */
+  private static final int PREFETCHED_ROWS = 12;
+
   private final ArrangementSpec spec;
+  private final byte[] blankKey;
   private final int keyColumn;
   private final int clockColumn;
   private final long since;
@@ -26,12 +35,18 @@ final class ArrangedTable implements RowSource {
   private final List<Consumer<byte[]>> searchListeners = new ArrayList<>(0);
   private Arrangement arrangement;
   private int[] columns = {};
+  private long skippedBefore = Long.MAX_VALUE;
+  private boolean leavesKeysOut;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
+  private long prefetched;
 
   ArrangedTable(Schema schema, ArrangementSpec spec, long since, Arrangement arrangement) {
     this.spec = spec;
     this.since = since;
     this.arrangement = arrangement;
     keyColumn = spec.keyIndex();
+    blankKey = Values.encode(List.of(spec.types(schema).get(keyColumn) == Type.SYMBOL ? "" : 0L));
     clockColumn = spec.clockIndex(schema);
     bind(arrangement);
   }
@@ -56,6 +71,22 @@ final class ArrangedTable implements RowSource {
     return since;
   }
 
+  /**
+   * Its program sifts every new row from this position on, in all its tables, or has no use for it.
+   */
+  long skippedBefore() {
+    return skippedBefore;
+  }
+
+  void setSkippedBefore(long position) {
+    skippedBefore = position;
+  }
+
+  /** No step looks at the key, so {@link #tuples} gives all rows the same. */
+  void leaveKeysOut() {
+    leavesKeysOut = true;
+  }
+
   /** The arrangement's number for a column of this view. */
   int arrangedColumn(int column) {
     return columns[column];
@@ -65,6 +96,70 @@ final class ArrangedTable implements RowSource {
     out.clear();
     arrangement.write(position, columns, out);
     return out.toBytes();
+  }
+
+  /** Up to a batch of rows, which are fetched together so that their cache misses overlap. */
+  List<Tuple> tuples(LongArrayList positions, RowBatch batch) {
+    int count = positions.size();
+    if (count == 0) {
+      return List.of();
+    }
+    touchColumns(positions.elements(), count);
+    long[] keys = batch.vector(0);
+    if (!leavesKeysOut) {
+      for (int i = 0; i < count; i++) {
+        keys[i] = arrangement.get(positions.getLong(i), arrangement.keyColumn());
+      }
+      arrangement.findTexts(keys, count, batch.probe);
+    }
+    var tuples = new ArrayList<Tuple>(count);
+    for (int i = 0; i < count; i++) {
+      long position = positions.getLong(i);
+      out.clear();
+      for (int column : columns) {
+        if (column != arrangement.keyColumn()) {
+          arrangement.write(position, column, out);
+        } else if (leavesKeysOut) {
+          out.raw(blankKey);
+        } else {
+          batch.probe.writeText(i, out);
+        }
+      }
+      long clock = arrangement.get(position, arrangement.clockColumn());
+      tuples.add(new Tuple(out.toBytes(), clock, Need.NOTHING));
+    }
+    return tuples;
+  }
+
+  private void touchColumns(long[] positions, int count) {
+    long sum = 0;
+    for (int column : columns) {
+      for (int i = 0; i < count && column != arrangement.keyColumn(); i++) {
+        sum += arrangement.touch(positions[i], column);
+      }
+    }
+    prefetched += sum;
+  }
+
+  @Override
+  public void prefetch(List<byte[]> keys) {
+    long[] rows = arrangement.guessLastRows(keys);
+    for (int step = 0, count = rows.length; step < PREFETCHED_ROWS && count > 1; step++) {
+      int kept = 0;
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        if (rows[i] >= arrangement.tail()) {
+          sum += arrangement.touch(rows[i]);
+          rows[kept++] = rows[i];
+        }
+      }
+      prefetched += sum;
+      count = kept;
+      touchColumns(rows, count);
+      for (int i = 0; i < count; i++) {
+        rows[i] = arrangement.previous(rows[i]);
+      }
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.tallymark.storage.row.Symbols;
 import dev.tallymark.storage.table.RowTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -33,9 +34,6 @@ public final class Arrangement {
   /** Stands for no position, and for no key. It is below every real one. */
   static final long NONE = KeyIds.NONE;
 
-  /** The least clock between two positions, which many cursors ask for in turn. */
-  private record Earliest(long start, long end, long clock) {}
-
   private final ArrangementSpec spec;
   private final ArrangementContext context;
   private final long serial;
@@ -43,11 +41,10 @@ public final class Arrangement {
   private final Segments segments;
   private final RowDecoder decoder;
   private final RowExpiry expiry;
-  private final ArrivalOrder arrivals;
+
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
   private final SiftFamilies families = new SiftFamilies();
-  private volatile Earliest lastEarliest = new Earliest(NONE, NONE, 0);
 
   public Arrangement(Schema schema, ArrangementSpec spec, ArrangementContext context) {
     this(
@@ -73,7 +70,6 @@ public final class Arrangement {
     segments = table.segments();
     var stream = (Relation.Stream) schema.streams().get(spec.stream()).kind();
     expiry = new RowExpiry(table, stream.offsite());
-    arrivals = new ArrivalOrder(context.limits.earlyKeys());
   }
 
   /** The arrangement as it was flushed, here or on a peer. It maps the files, and reads no row. */
@@ -99,10 +95,6 @@ public final class Arrangement {
   /** Discards the files that are half written. It may not be used again. */
   public void close() {
     table.close();
-  }
-
-  public ArrivalOrder arrivals() {
-    return arrivals;
   }
 
   public ArrangementSpec spec() {
@@ -148,23 +140,7 @@ public final class Arrangement {
 
   /** Tells those who listen of the rows from this position on. */
   private void announce(long first) {
-    if (!arrivals.isRunning() && watches.searchesPerRow() == 0) {
-      return;
-    }
-    int most = (int) Math.min(KeyWatches.BATCH_ROWS, head() - first);
-    long[] positions = new long[most];
-    long[] clocks = new long[most];
-    long[] hashes = new long[most];
-    for (long next = first; next < head(); next += most) {
-      int count = (int) Math.min(most, head() - next);
-      for (int i = 0; i < count; i++) {
-        positions[i] = next + i;
-        clocks[i] = get(next + i, clockColumn());
-        hashes[i] = hashOfKey(get(next + i, keyColumn()));
-      }
-      arrivals.appended(positions, clocks, hashes, count);
-      watches.hear(hashes, positions, count);
-    }
+    watches.hear(first, head(), position -> hashOfKey(get(position, keyColumn())), context.workers);
   }
 
   /** Whether these are whole rows with the right types. {@link #append} cannot undo a part. */
@@ -220,19 +196,9 @@ public final class Arrangement {
   /** The least clock of the rows from this one to the end of its segment. */
   long earliestFrom(long position) {
     Segment segment = segmentAt(position);
-    if (position == segment.start()) {
-      return segment.earliest();
-    }
-    Earliest known = lastEarliest;
-    if (known.start != position || known.end != segment.start() + segment.size()) {
-      long least = Long.MAX_VALUE;
-      for (int row = rowOf(position); row < segment.size(); row++) {
-        least = Math.min(least, segment.get(row, clockColumn()));
-      }
-      known = new Earliest(position, segment.start() + segment.size(), least);
-      lastEarliest = known;
-    }
-    return known.clock;
+    return position == segment.start()
+        ? segment.earliest()
+        : segment.leastFrom(rowOf(position), clockColumn());
   }
 
   /** No other arrangement of its context has had this number. */
@@ -280,6 +246,11 @@ public final class Arrangement {
   /** See {@link RowTable#touch}. */
   long touch(long position) {
     return table.touch(position);
+  }
+
+  /** See {@link Segment#touch}. */
+  long touch(long position, int column) {
+    return segmentAt(position).touch(rowOf(position), column);
   }
 
   /** Those that are told of each row that is appended. */
@@ -337,8 +308,21 @@ public final class Arrangement {
   /** A probe that can write the text of each of these keys. */
   KeyProbe findTexts(long... keys) {
     var probe = new KeyProbe(keys.length);
-    probe.findTexts(table.keys(), keys);
+    findTexts(keys, keys.length, probe);
     return probe;
+  }
+
+  void findTexts(long[] keys, int count, KeyProbe probe) {
+    probe.findTexts(table.keys(), keys, count);
+  }
+
+  /** The last row of each key, or of another with its hash. */
+  long[] guessLastRows(List<byte[]> keys) {
+    long[] found = new long[keys.size()];
+    Arrays.setAll(found, i -> firstIdOf(keys.get(i)));
+    new KeyProbe(found.length).guessStates(table.keys(), found, found.length);
+    Arrays.setAll(found, i -> KeyIds.lastRow(found[i]));
+    return found;
   }
 
   ArrangementContext context() {

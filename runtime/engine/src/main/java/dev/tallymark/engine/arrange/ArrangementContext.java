@@ -2,6 +2,8 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Workers;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What the arrangements of one twin have in common. */
 public final class ArrangementContext {
@@ -10,6 +12,9 @@ public final class ArrangementContext {
   final long seed;
   final ArrangementLimits limits;
   private long serials;
+
+  /** Those that further programs may share. It is its own lock. */
+  final List<RecentKeys> recentKeys = new ArrayList<>();
 
   /** How often any of them has gained rows. */
   long appends;

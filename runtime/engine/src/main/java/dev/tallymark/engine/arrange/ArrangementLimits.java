@@ -29,12 +29,4 @@ public record ArrangementLimits(
   TableLimits table() {
     return new TableLimits(segmentBits, hotKeyRows);
   }
-
-  /**
-   * How many early keys, and followers of them, a backfill keeps track of: see {@link
-   * ArrivalOrder}.
-   */
-  public int earlyKeys() {
-    return 1 + watchedKeys / 4;
-  }
 }

@@ -102,11 +102,22 @@ sealed interface BatchOperator {
    *
    * @param own the arrangement of the batch's rows
    * @param searched the arrangement of their partners
+   * @param looksBack whether it may overlook the partners that came after a row, because those are
+   *     sifted too, and find it
    */
-  record KeyLookup(boolean negated, Arrangement own, Arrangement searched, List<Filter> conditions)
+  record KeyLookup(
+      boolean negated,
+      Arrangement own,
+      Arrangement searched,
+      List<Filter> conditions,
+      boolean looksBack)
       implements BatchOperator {
     KeyLookup withConditions(List<Filter> others) {
-      return new KeyLookup(negated, own, searched, others);
+      return new KeyLookup(negated, own, searched, others, looksBack);
+    }
+
+    KeyLookup lookingBack() {
+      return new KeyLookup(negated, own, searched, conditions, !negated);
     }
 
     @Override
@@ -115,7 +126,12 @@ sealed interface BatchOperator {
       Selection matching = batch.matching;
       selection.mark(batch.settled, false);
       searching.copy(selection);
-      recallLastRows(batch, searching);
+      if (looksBack && own == searched) {
+        System.arraycopy(
+            batch.positions, 0, batch.partners, 0, searching.slots[searching.size - 1] + 1);
+      } else {
+        recallLastRows(batch, searching);
+      }
       dropExhausted(batch, searching);
       for (int step = 0; step < batch.limits.probeSteps() && searching.size > 0; step++) {
         matching.copy(searching);

@@ -24,7 +24,7 @@ final class CountedInput extends ArrangedInput {
   private final Engine.Setup setup;
   private final WindowedCount count;
   private final ArrangementLimits limits;
-  private final int stream;
+
   private final boolean shares;
   private WindowTotals totals;
   private WindowCounter counter;
@@ -59,7 +59,7 @@ final class CountedInput extends ArrangedInput {
     this.setup = setup;
     this.limits = limits;
     count = read.count().orElseThrow();
-    stream = read.spec().stream();
+
     this.shares = shares;
     totals = WindowCounter.open(setup, table, read, limits, table.since(), false);
     counter = totals.counter();
@@ -67,7 +67,7 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   public long floor() {
-    return Math.max(table().since(), windowAfter(settledClose(ownStream())));
+    return Math.max(table().since(), windowAfter(settledClose(stream)));
   }
 
   @Override

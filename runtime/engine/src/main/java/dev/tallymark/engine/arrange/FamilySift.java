@@ -1,10 +1,12 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.storage.row.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <i>envelope</i> has the loosest of each, so a row that it discards is of no use to any of them.
  * The first member to reach a row tests it, and each then sifts only the rows that have passed.
  *
- * <p>A witness stays a witness, so the verdicts of anti-joins last. Any other holds only until some
- * arrangement gains a row. The members may run on several threads.
+ * <p>A witness stays a witness, so the verdicts of anti-joins last. So do those of joins that look
+ * back. Any other holds only until some arrangement gains a row. The members may run on several
+ * threads.
  */
 final class FamilySift {
   private static final int PAGE_BITS = 12;
@@ -27,6 +30,7 @@ final class FamilySift {
   private final Arrangement rows;
   private final List<List<BatchOperator>> shape;
   private final boolean verdictsLast;
+  private final @Nullable ConstantGuards guards;
   private final LongArrayList loosest = new LongArrayList();
   private final LongArrayList tightest = new LongArrayList();
 
@@ -35,6 +39,10 @@ final class FamilySift {
 
   private List<List<BatchOperator>> envelope = List.of();
   private int members;
+  private long weighed;
+
+  /** How many workers are testing rows of its pages. */
+  private final AtomicInteger testers = new AtomicInteger();
 
   FamilySift(SiftFamilies families, Arrangement rows, List<List<BatchOperator>> shape) {
     this.families = families;
@@ -42,7 +50,11 @@ final class FamilySift {
     this.shape = shape;
     verdictsLast =
         searchesOf(shape)
-            .allMatch(one -> one instanceof BatchOperator.KeyLookup lookup && lookup.negated());
+            .allMatch(
+                one ->
+                    one instanceof BatchOperator.KeyLookup lookup
+                        && (lookup.negated() || lookup.looksBack()));
+    guards = ConstantGuards.of(shape);
   }
 
   /** Filters alone cost less than sharing them would. */
@@ -119,17 +131,28 @@ final class FamilySift {
     if (page != null) {
       return page;
     }
-    boolean isShort = families.spend(PAGE_BYTES);
-    while (!pages.isEmpty()
+    page = new Page(position >>> PAGE_BITS << PAGE_BITS, envelope);
+    pages.put(position >>> PAGE_BITS, page);
+    boolean isShort = reweigh();
+    while (pages.size() > 1
         && (isShort
             || (pages.firstLongKey() + 1) << PAGE_BITS <= rows.tail()
             || ((!verdictsLast || members < 2) && pages.size() >= MOST_FLEETING_PAGES))) {
       pages.removeFirst();
-      isShort = families.spend(-PAGE_BYTES);
+      isShort = reweigh();
     }
-    page = new Page(position >>> PAGE_BITS << PAGE_BITS, envelope);
-    pages.put(position >>> PAGE_BITS, page);
     return page;
+  }
+
+  /** Whether a worker that wanted the verdict on this row now would have to wait for another. */
+  boolean isBusyAt(long position) {
+    return testers.get() > 0 && pageAt(position, false) instanceof Page page && page.isBusy;
+  }
+
+  private boolean reweigh() {
+    long before = weighed;
+    weighed = (long) PAGE_BYTES * pages.size();
+    return families.reweigh(before, weighed, rows.rows());
   }
 
   private List<List<BatchOperator>> with(LongArrayList thresholds) {
@@ -138,17 +161,22 @@ final class FamilySift {
   }
 
   private void forgetPages() {
-    var _ = families.spend((long) -PAGE_BYTES * pages.size());
     pages.clear();
+    var _ = reweigh();
   }
 
   /** The verdicts on some consecutive rows. A member holds its lock for one batch at most. */
   final class Page {
     private final long start;
     private final List<List<BatchOperator>> operators;
-    private final BitSet passed = new BitSet();
-    private final BitSet discarded = new BitSet();
+    private final BitSet passed = new BitSet(1 << PAGE_BITS);
+    private final BitSet discarded = new BitSet(1 << PAGE_BITS);
     private long appends;
+
+    /** The guards have been applied to a range that ends here. */
+    private long guardedTo;
+
+    private volatile boolean isBusy;
 
     private Page(long start, List<List<BatchOperator>> operators) {
       this.start = start;
@@ -164,8 +192,12 @@ final class FamilySift {
         appends = rows.appendsToAny();
         passed.clear();
         discarded.clear();
+        guardedTo = start;
       }
       int end = (int) Math.min(to - start, 1 << PAGE_BITS);
+      if (guards != null && guardedTo < start + end) {
+        discardUnguarded(guards, batch, Math.max(from, guardedTo), start + end);
+      }
       int row = discarded.nextClearBit((int) (from - start));
       int count = 0;
       for (; row < end && count < batch.positions.length; row = discarded.nextClearBit(row + 1)) {
@@ -173,6 +205,19 @@ final class FamilySift {
       }
       batch.selectFirst(count);
       return start + Math.min(row, end);
+    }
+
+    private void discardUnguarded(ConstantGuards by, RowBatch batch, long from, long to) {
+      Segment segment = rows.segmentAt(from);
+      int first = rows.rowOf(from);
+      BitSet marked = by.mark(batch, segment, from, to).get(first, first + (int) (to - from));
+      var others = new BitSet((int) (to - start));
+      others.set((int) (from - start), (int) (to - start));
+      for (int i = marked.nextSetBit(0); i >= 0; i = marked.nextSetBit(i + 1)) {
+        others.clear((int) (from - start) + i);
+      }
+      discarded.or(others);
+      guardedTo = to;
     }
 
     /** Leaves those of the rows that it has selected which pass the envelope. */
@@ -184,7 +229,9 @@ final class FamilySift {
         untested.slots[untested.size] = batch.rows.slots[i];
         untested.size += passed.get(row) || discarded.get(row) ? 0 : 1;
       }
-      batch.test(operators, untested);
+      if (untested.size > 0) {
+        test(batch, untested);
+      }
       for (int i = 0; i < untested.size; i++) {
         int slot = untested.slots[i];
         (batch.passed[slot] ? passed : discarded).set((int) (batch.positions[slot] - start));
@@ -194,6 +241,17 @@ final class FamilySift {
         batch.passed[slot] = passed.get((int) (batch.positions[slot] - start));
       }
       batch.rows.keepWhere(batch.passed, true);
+    }
+
+    private void test(RowBatch batch, RowBatch.Selection untested) {
+      isBusy = true;
+      testers.incrementAndGet();
+      try {
+        batch.test(operators, untested);
+      } finally {
+        testers.decrementAndGet();
+        isBusy = false;
+      }
     }
   }
 }

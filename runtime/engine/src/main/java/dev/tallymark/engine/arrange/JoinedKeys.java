@@ -3,6 +3,7 @@ package dev.tallymark.engine.arrange;
 import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Pages;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -84,7 +85,10 @@ final class JoinedKeys {
   /** Rows with a clock before {@code from} are repeats. */
   void queueNewRows(long from) {
     if (hasHeardAll()) {
-      watches.forEach(watch -> watch.takeRows(position -> cursor.queueRow(position, from)));
+      var heard = new LongArrayList();
+      watches.forEach(watch -> watch.takeRows(heard::add));
+      heard.unstableSort(null);
+      cursor.queueRows(heard, from);
       cursor.skipNewRows();
     } else {
       watches.forEach(KeyWatch::forgetRows);

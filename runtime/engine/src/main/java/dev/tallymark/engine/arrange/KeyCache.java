@@ -8,9 +8,10 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +41,18 @@ final class KeyCache {
   /** How many more rows must come, to pay for the loading of hot keys. */
   private long debt;
 
-  // The row that waits for its key to be loaded, the next earlier row, and the least clock wanted.
-  private long newRow = Arrangement.NONE;
-  private long earlierRow = Arrangement.NONE;
+  /** The rows that wait for their keys to be loaded. */
+  private final LongArrayList newRows = new LongArrayList(0);
+
+  /** Of each of those keys that has more to load, the next row. */
+  private final LongArrayList earlierRows = new LongArrayList(0);
+
+  private int linksWalked;
   private long floor;
-  private boolean loadingHotKey;
   private boolean running;
 
   private ArrangedInput.@Nullable Receiver receiver;
-  private boolean wantsMore;
+
   private long undefinedResults;
 
   KeyCache(
@@ -76,44 +80,51 @@ final class KeyCache {
   }
 
   boolean isBusy() {
-    return running || newRow != Arrangement.NONE;
+    return running || !newRows.isEmpty();
   }
 
-  /** Only when it is not busy. Earlier rows of the key count from the clock {@code from} on. */
-  void add(long key, long row, long from) {
+  /**
+   * Adds the batch's rows, only when it is not busy. Earlier rows of their keys count from the
+   * clock {@code from} on.
+   */
+  void add(RowBatch batch, long from) {
     if (rowsTaken >= mostRows && debt <= 0) {
       clear();
     }
     if (engine == null) {
       engine = Engines.create(setup, this::send);
     }
-    newRow = row;
-    floor = from;
-    earlierRow = keys.add(key) ? table.arrangement().previous(row) : Arrangement.NONE;
-    loadingHotKey = table.arrangement().isHot(key);
-    debt = Math.max(0, debt - 1);
-  }
-
-  /** Works a little on the row that was added last. Says whether the turn may go on. */
-  boolean work(RowBatch batch, ArrangedInput.Receiver to) {
-    Engine steps = requireNonNull(engine);
-    if (!running) {
-      if (!loadEarlierRows(batch)) {
-        // The arrangement keeps a row until the engine has settled past it.
-        give(newRow);
-        newRow = Arrangement.NONE;
+    Arrangement rows = table.arrangement();
+    for (int i = 0; i < batch.rows.size; i++) {
+      long row = batch.positions[batch.rows.slots[i]];
+      newRows.add(row);
+      if (keys.add(rows.get(row, rows.keyColumn()))) {
+        earlierRows.add(rows.previous(row));
       }
     }
+    floor = from;
+    linksWalked = 0;
+    debt = Math.max(0, debt - newRows.size());
+  }
 
-    boolean loading = newRow != Arrangement.NONE;
+  /** Works a little on the rows that were added last. */
+  void work(RowBatch batch, ArrangedInput.Receiver to) {
+    Engine steps = requireNonNull(engine);
+    if (!running && !loadEarlierRows(batch)) {
+      // The arrangement keeps a row until the engine has settled past it.
+      newRows.removeIf(row -> row < table.arrangement().tail());
+      give(newRows, batch).forEach(row -> onNewRow.accept(row.values()));
+      newRows.clear();
+    }
+
+    boolean loading = !newRows.isEmpty();
     receiver = loading ? null : to;
-    wantsMore = true;
+
     long workBefore = steps.work();
     long undefinedBefore = steps.undefinedResults();
     running = !steps.run(FUEL_PER_TURN);
     batch.work += (steps.work() - workBefore) * RowBatch.VALUES_PER_FUEL;
     undefinedResults += loading ? 0 : steps.undefinedResults() - undefinedBefore;
-    return wantsMore && !running;
   }
 
   void clear() {
@@ -121,7 +132,8 @@ final class KeyCache {
     keys.clear();
     rowsTaken = 0;
     debt = 0;
-    newRow = Arrangement.NONE;
+    newRows.clear();
+    earlierRows.clear();
     running = false;
   }
 
@@ -133,37 +145,43 @@ final class KeyCache {
     return undefinedResults;
   }
 
-  /** Says whether there were any. */
+  /** Walks the links of all the keys together. Says whether there were any. */
   private boolean loadEarlierRows(RowBatch batch) {
     Arrangement rows = table.arrangement();
+    int hot = batch.limits.hotKeyRows();
+    var wanted = new LongArrayList();
     int walked = 0;
-    for (; walked < batch.limits.batchRows() && earlierRow >= rows.tail(); walked++) {
-      if (rows.get(earlierRow, rows.clockColumn()) >= floor) {
-        give(earlierRow);
+    earlierRows.removeIf(row -> row < rows.tail());
+    while (!earlierRows.isEmpty() && walked + earlierRows.size() <= batch.limits.batchRows()) {
+      for (int i = 0; i < earlierRows.size(); i++) {
+        batch.prefetched += rows.touch(earlierRows.getLong(i));
       }
-      earlierRow = rows.previous(earlierRow);
+      for (int i = 0; i < earlierRows.size(); i++) {
+        long row = earlierRows.set(i, rows.previous(earlierRows.getLong(i)));
+        if (rows.get(row, rows.clockColumn()) >= floor) {
+          wanted.add(row);
+        }
+      }
+      walked += earlierRows.size();
+      linksWalked++;
+      debt += linksWalked < hot ? 0 : (long) earlierRows.size() * (linksWalked == hot ? hot : 1);
+      earlierRows.removeIf(row -> row < rows.tail());
     }
+    var _ = give(wanted, batch);
     batch.work += (long) walked * RowBatch.VALUES_PER_FUEL;
-    debt += loadingHotKey ? walked : 0;
     return walked > 0;
   }
 
-  private void give(long row) {
-    Arrangement rows = table.arrangement();
-    if (row >= rows.tail()) {
-      rowsTaken++;
-      byte[] values = table.row(row);
-      if (row == newRow) {
-        onNewRow.accept(values);
-      }
-      requireNonNull(engine)
-          .receive(source, new Tuple(values, rows.get(row, rows.clockColumn()), Need.NOTHING));
-    }
+  private List<Tuple> give(LongArrayList positions, RowBatch batch) {
+    List<Tuple> given = table.tuples(positions, batch);
+    rowsTaken += given.size();
+    given.forEach(row -> requireNonNull(engine).receive(source, row));
+    return given;
   }
 
   private void send(int send, Tuple tuple) {
     if (receiver != null) {
-      wantsMore &= receiver.take(setup.stage().sends().get(send).relation(), tuple);
+      var _ = receiver.take(setup.stage().sends().get(send).relation(), tuple);
     }
   }
 }

@@ -4,7 +4,7 @@ import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.store.Words;
 
 /** A Bloom filter of the hashes of keys. All the arrangements of a twin hash a key alike. */
-public final class KeyFilter {
+final class KeyFilter {
   /** With three bits for a key in one word, a full filter lets about one key in a hundred by. */
   private static final int KEYS_PER_WORD = 4;
 
@@ -13,12 +13,9 @@ public final class KeyFilter {
   private final Words words;
   private int keys;
 
-  /** It takes no memory until it has a key. */
-  public KeyFilter(int capacity) {
-    this(capacity, Pages.HEAP);
-  }
-
-  /** It must be cleared, so that its pages are given back. */
+  /**
+   * It takes no memory until it has a key. It must be cleared, so that its pages are given back.
+   */
   KeyFilter(int capacity, Pages pages) {
     this.capacity = capacity;
     length = 2 * Integer.highestOneBit(Math.max(1, (capacity - 1) / KEYS_PER_WORD));

@@ -130,10 +130,10 @@ abstract sealed class KeyWatch {
       keys = new KeyFilter(mostKeys, pages);
     }
 
-    void hear(long[] hashes, long[] appended, int count) {
+    void search(long[] hashes, long first, int count, KeyWatches.Hits hits) {
       for (int i = 0; i < count; i++) {
         if (keys.contains(hashes[i])) {
-          note(appended[i]);
+          hits.add(this, first + i);
         }
       }
     }

@@ -3,30 +3,29 @@ package dev.tallymark.engine.arrange;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.KeyedSteps;
 import dev.tallymark.engine.Due;
+import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.row.Segment;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An arranged table from whose rows some {@link KeyedSteps} are recomputed, key by key.
  *
- * <p>It takes the rows in order of position. For each, the engine is handed what follows from that
- * row and its key's earlier rows, but not from the earlier rows alone. So each tuple is handed over
- * with the last row that it needs.
+ * <p>It takes batches of rows in order of position. For each, the engine is handed what follows
+ * from those rows and their keys' earlier rows, but not from the earlier rows alone. So each tuple
+ * is handed over with the last row that it needs.
  *
  * <p>What follows from <i>old</i> rows alone is not wanted: it was handed over before the engine
  * settled, or it is from before the program's start. So an old row is passed over, unless its key
  * has had a newer row before it. A program that starts now thus evaluates nothing of the history.
  */
 final class RecomputedInput extends ArrangedInput {
-  /** Keys share the bits that say which have had a new row. A shared bit only costs time. */
-  private static final int KEY_BITS = 1 << 20;
-
   /** No row that is left before {@code end} has a clock before {@code earliest}. */
   private record Bound(long end, long earliest) {}
 
@@ -37,7 +36,8 @@ final class RecomputedInput extends ArrangedInput {
   /** Both parts of these rise from the first to the last. */
   private final ArrayDeque<Bound> bounds = new ArrayDeque<>();
 
-  private BitSet keysWithNewRows = new BitSet();
+  private @Nullable RecentKeys recentKeys;
+  private boolean hasMetNewRows;
   private long oldThrough;
 
   /** False once every old row has been taken. One that comes after that is a repeat. */
@@ -75,6 +75,10 @@ final class RecomputedInput extends ArrangedInput {
     close();
     oldThrough = Math.max(start, settledThrough());
     awaitsOldRows = oldThrough != Time.NEVER;
+    hasMetNewRows = false;
+    if (awaitsOldRows) {
+      recentKeys = RecentKeys.join(Stream.of(rows()), oldThrough).orElse(null);
+    }
     position = rows().tail();
     queued = position;
     queueNewRows();
@@ -84,14 +88,21 @@ final class RecomputedInput extends ArrangedInput {
   void close() {
     cache.clear();
     bounds.clear();
-    keysWithNewRows = new BitSet();
+    leaveRecentKeys();
+  }
+
+  private void leaveRecentKeys() {
+    if (recentKeys != null) {
+      recentKeys.leave();
+      recentKeys = null;
+    }
   }
 
   @Override
   void aimAt(Cut cut) {
     if (awaitsOldRows && settledThrough() > oldThrough) {
       awaitsOldRows = false;
-      keysWithNewRows = new BitSet();
+      leaveRecentKeys();
     }
   }
 
@@ -128,15 +139,9 @@ final class RecomputedInput extends ArrangedInput {
 
   @Override
   int siftNext(RowBatch batch, Receiver survivors) {
-    int taken = 0;
-    long floor = floor();
-    for (int left = batch.limits.batchRows(); left > 0 && hasRowsDue(); left--) {
-      if (!cache.isBusy()) {
-        taken += takeNextRow(batch, floor);
-      }
-      if (cache.isBusy() && !cache.work(batch, survivors)) {
-        break;
-      }
+    int taken = cache.isBusy() ? 0 : takeNextRows(batch, floor());
+    if (cache.isBusy()) {
+      cache.work(batch, survivors);
     }
     while (!bounds.isEmpty() && bounds.getFirst().end <= position) {
       bounds.removeFirst();
@@ -158,7 +163,7 @@ final class RecomputedInput extends ArrangedInput {
 
   @Override
   long bytes() {
-    return cache.bytes() + keysWithNewRows.size() / Byte.SIZE;
+    return cache.bytes() + (recentKeys == null ? 0 : recentKeys.bytes());
   }
 
   @Override
@@ -166,8 +171,8 @@ final class RecomputedInput extends ArrangedInput {
     return cache.undefinedResults();
   }
 
-  /** Moves on by a row, or past the rest of a segment. Returns how many rows it took. */
-  private int takeNextRow(RowBatch batch, long floor) {
+  /** Moves on by a batch, or past the rest of a segment. Returns how many rows it took. */
+  private int takeNextRows(RowBatch batch, long floor) {
     Arrangement rows = rows();
     batch.work++;
     if (position < rows.tail()) {
@@ -175,40 +180,80 @@ final class RecomputedInput extends ArrangedInput {
       return 0;
     }
     Segment segment = rows.segmentAt(position);
-    boolean allOld = segment.latest() <= oldThrough && keysWithNewRows.isEmpty();
+    hasMetNewRows |= segment.latest() > oldThrough;
+    boolean allOld = segment.latest() <= oldThrough && !(awaitsOldRows && hasMetNewRows);
     if (allOld || segment.latest() < floor || rows.rowOf(position) >= segment.size()) {
       position = Math.min(queued, rows.segmentEnd(position));
       return 0;
     }
 
-    long row = position++;
-    long clock = rows.get(row, rows.clockColumn());
-    long key = rows.get(row, rows.keyColumn());
-    int bit = Math.floorMod(Arrangement.hashOfKey(key), KEY_BITS);
-    if (clock > oldThrough && awaitsOldRows) {
-      keysWithNewRows.set(bit);
+    long first = position;
+    long end = Math.min(queued, segment.start() + segment.size());
+    OptionalLong chosen =
+        recentKeys != null && segment.earliest() <= oldThrough
+            ? recentKeys.select(rows, batch, first, end)
+            : OptionalLong.empty();
+    position = chosen.orElseGet(() -> batch.selectRange(first, end));
+    keepWanted(batch, floor);
+    if (batch.rows.size > 0) {
+      cache.add(batch, floor);
     }
-    boolean wanted = clock > oldThrough || keysWithNewRows.get(bit);
-    if (clock >= floor && wanted && (cache.has(key) || hasEnoughRows(row, floor, batch))) {
-      cache.add(key, row, floor);
-    }
-    return 1;
+    return (int) (position - first);
   }
 
-  /** It may say yes for a key with many rows that are too old, since it looks only so far. */
-  private boolean hasEnoughRows(long last, long floor, RowBatch batch) {
+  /** Leaves the rows from which something new may follow, and all those of the cache's keys. */
+  private void keepWanted(RowBatch batch, long floor) {
     Arrangement rows = rows();
-    long lacking = steps.leastRows() - 1;
-    long row = last;
-    for (int left = batch.limits.probeSteps(); left > 0 && lacking > 0; left--) {
-      row = rows.previous(row);
-      if (row < rows.tail()) {
-        return false;
+    long firstNew = after(oldThrough);
+    long least = awaitsOldRows ? floor : Math.max(floor, firstNew);
+    Selection doubtful = batch.untested;
+    doubtful.size = 0;
+    batch.rows.mark(batch.passed, false);
+    for (int i = 0; i < batch.rows.size; i++) {
+      int slot = batch.rows.slots[i];
+      if (rows.get(batch.positions[slot], rows.clockColumn()) >= least) {
+        batch.passed[slot] = cache.has(rows.get(batch.positions[slot], rows.keyColumn()));
+        doubtful.slots[doubtful.size] = slot;
+        doubtful.size += batch.passed[slot] ? 0 : 1;
       }
-      lacking -= rows.get(row, rows.clockColumn()) >= floor ? 1 : 0;
-      batch.work += 2;
     }
-    return true;
+    keepKeysWith(1, firstNew, doubtful, batch);
+    keepKeysWith(steps.leastRows(), floor, doubtful, batch);
+    doubtful.mark(batch.passed, true);
+    batch.rows.keepWhere(batch.passed, true);
+  }
+
+  /**
+   * Keeps the rows that, with the earlier ones of their keys, are so many from a clock on. It also
+   * keeps those of keys with many other rows, since it looks only so far.
+   */
+  private void keepKeysWith(long count, long from, Selection selection, RowBatch batch) {
+    Arrangement rows = rows();
+    Selection walking = batch.searching;
+    long[] lacking = batch.vector(0);
+    walking.copy(selection);
+    for (int i = 0; i < walking.size; i++) {
+      lacking[walking.slots[i]] = count;
+      batch.partners[walking.slots[i]] = batch.positions[walking.slots[i]];
+    }
+    for (int step = 0; step <= batch.limits.probeSteps() && walking.size > 0; step++) {
+      int kept = 0;
+      for (int i = 0; i < walking.size; i++) {
+        int slot = walking.slots[i];
+        lacking[slot] -= rows.get(batch.partners[slot], rows.clockColumn()) >= from ? 1 : 0;
+        batch.partners[slot] = rows.previous(batch.partners[slot]);
+        boolean goesOn = lacking[slot] > 0 && batch.partners[slot] >= rows.tail();
+        batch.settled[slot] = goesOn || lacking[slot] <= 0;
+        walking.slots[kept] = slot;
+        kept += goesOn ? 1 : 0;
+      }
+      batch.work += walking.size;
+      walking.size = kept;
+      for (int i = 0; i < kept; i++) {
+        batch.prefetched += rows.touch(batch.partners[walking.slots[i]]);
+      }
+    }
+    selection.keepWhere(batch.settled, true);
   }
 
   private Arrangement rows() {

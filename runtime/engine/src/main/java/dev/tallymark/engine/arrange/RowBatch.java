@@ -1,7 +1,9 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.storage.key.KeyProbe;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -55,6 +57,7 @@ public final class RowBatch {
   final Selection searching;
   final Selection matching;
   final LookupCache lookups = new LookupCache();
+  final ConstantGuards.Marks marks = new ConstantGuards.Marks();
   final KeyProbe probe;
 
   /** By slot, in ascending order. */
@@ -93,6 +96,28 @@ public final class RowBatch {
     }
     rows.size = count;
     work += count;
+  }
+
+  /** Takes the first rows of a range, and returns where it stopped. */
+  long selectRange(long from, long to) {
+    int count = (int) Math.min(to - from, positions.length);
+    for (int slot = 0; slot < count; slot++) {
+      positions[slot] = from + slot;
+    }
+    selectFirst(count);
+    return from + count;
+  }
+
+  /** The same for those rows that a list has, by their ascending distances from a position. */
+  long selectListed(long base, IntArrayList listed, long from, long to) {
+    int found = Arrays.binarySearch(listed.elements(), 0, listed.size(), (int) (from - base));
+    int next = found < 0 ? ~found : found;
+    int count = 0;
+    while (next < listed.size() && base + listed.getInt(next) < to && count < positions.length) {
+      positions[count++] = base + listed.getInt(next++);
+    }
+    selectFirst(count);
+    return next == listed.size() ? to : Math.min(to, base + listed.getInt(next));
   }
 
   /** Notes in {@code passed} which of some rows pass a pipeline. All do if a term has no value. */

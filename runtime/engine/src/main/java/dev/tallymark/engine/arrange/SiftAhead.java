@@ -32,18 +32,20 @@ public final class SiftAhead {
 
   /** Before any arrangement changes. Several may run at once. */
   public void run(RowBatch batch, BooleanSupplier mustStop) {
-    if (mustStop.getAsBoolean()) {
-      return;
+    for (long position = start; position < end && !mustStop.getAsBoolean(); ) {
+      position = siftBatch(batch, position);
     }
-    FamilySift.Page page = family.pageFor(start);
-    long position = start;
-    do {
-      position = page.select(batch, position, end);
-      if (batch.rows.size > 0) {
-        keepDue(batch);
-        page.sift(batch);
-      }
-    } while (position < end && !mustStop.getAsBoolean());
+  }
+
+  /** Returns how far it has come. */
+  long siftBatch(RowBatch batch, long from) {
+    FamilySift.Page page = family.pageFor(from);
+    long next = page.select(batch, from, end);
+    if (batch.rows.size > 0) {
+      keepDue(batch);
+      page.sift(batch);
+    }
+    return next;
   }
 
   private void keepDue(RowBatch batch) {

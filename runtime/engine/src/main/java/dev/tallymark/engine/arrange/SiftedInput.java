@@ -14,6 +14,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,7 +42,6 @@ final class SiftedInput extends ArrangedInput {
   /** How far rows fall due under a cut, and the depots whose own rows are all due. */
   private record DueRows(long dueThrough, List<String> ahead) {}
 
-  private final Schema schema;
   private final ArrangedRead read;
   private final Map<String, ArrangedTable> tables;
   private final Map<String, List<byte[]>> statics;
@@ -79,7 +79,7 @@ final class SiftedInput extends ArrangedInput {
     this.pages = pages;
     watchedKeys = limits.watchedKeys();
     this.history = history;
-    this.schema = schema;
+
     this.read = read;
     this.tables = tables;
     this.statics = statics;
@@ -96,8 +96,13 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   public boolean hasNewRows() {
-    return (cursor != null && cursor.hasNewRows())
+    return (cursor != null && !canPutOffNewRows(cursor) && cursor.hasNewRows())
         || (joinedKeys != null && joinedKeys.hasNewRows());
+  }
+
+  /** A candidate that is later than those it waits for can be queued when one of those is due. */
+  private boolean canPutOffNewRows(TriggerCursor candidates) {
+    return delay != null && eagerCursor == null && candidates.canPutOffNewRows();
   }
 
   @Override
@@ -136,6 +141,9 @@ final class SiftedInput extends ArrangedInput {
       queueNewRows();
     } else if (!plain.isEmpty()) {
       cursor = new TriggerCursor(table.arrangement(), newFilter(plain), lookaheadMillis() / 4);
+      if (read.onlyAnswers()) {
+        cursor.consult(history);
+      }
       queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
     }
@@ -217,21 +225,40 @@ final class SiftedInput extends ArrangedInput {
   }
 
   @Override
+  boolean holdsCutBack() {
+    return hasRowsDue()
+        && (delay == null
+            || (eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER))
+            || (cursor != null && cursor.mustSiftThrough(dueRows.dueThrough)));
+  }
+
+  @Override
   int siftNext(RowBatch batch, Receiver survivors) {
     boolean eager = eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER);
     TriggerCursor next = eager ? eagerCursor : cursor;
     long through = eager ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
-    LongPredicate handOver = position -> survivors.take(read.relation(), tupleAt(position));
-    return next == null
-        ? 0
-        : next.siftNext(
-            batch, through, summary == null ? handOver : summary.before(handOver, batch));
+    if (next == null) {
+      return 0;
+    }
+    var positions = new LongArrayList(0);
+    int sifted = next.siftNext(batch, through, summary == null ? positions::add : summary.before(positions::add, batch));
+    boolean wantsMore = true;
+    for (Tuple row : table.tuples(positions, batch)) {
+      wantsMore = survivors.take(read.relation(), row);
+    }
+    if (!wantsMore) {
+      next.requeueRest();
+    }
+    return sifted;
   }
 
   @Override
   Optional<CandidateTrial.Preview> previewCandidates(long mostRows) {
     if (cursor == null || delay == null) {
       return Optional.empty();
+    }
+    if (canPutOffNewRows(cursor)) {
+      queueNewRows();
     }
     TriggerCursor.Preview rows = cursor.new Preview(mostRows);
     return Optional.of(
@@ -253,7 +280,7 @@ final class SiftedInput extends ArrangedInput {
   void addTo(Due due) {
     if (delay != null && nextDue().isPresent()) {
       Depots owners = delay.depotColumn().isPresent() ? SOME_DEPOT : delay.owners();
-      due.awaitClose(schema.streamNumber(delay.stream()), owners, nextDue().getAsLong());
+      due.awaitClose(delayStream, owners, nextDue().getAsLong());
     }
     addStepsTo(due);
   }
@@ -262,25 +289,27 @@ final class SiftedInput extends ArrangedInput {
     if (delay == null) {
       return dueRows;
     }
-    int stream = schema.streamNumber(delay.stream());
+
     if (delay.depotColumn().isEmpty()) {
-      return new DueRows(before(cut.through(stream, delay.owners()), delay.millis()), List.of());
+      return new DueRows(
+          before(cut.through(delayStream, delay.owners()), delay.millis()), List.of());
     }
     long present =
-        Math.max(wallMillis.getAsLong(), Saturating.add(cut.through(stream), lookaheadMillis()));
-    if (cut.furthest(stream) <= present) {
-      return new DueRows(before(cut.furthest(stream), delay.millis()), List.of());
+        Math.max(
+            wallMillis.getAsLong(), Saturating.add(cut.through(delayStream), lookaheadMillis()));
+    if (cut.furthest(delayStream) <= present) {
+      return new DueRows(before(cut.furthest(delayStream), delay.millis()), List.of());
     }
     List<String> depots = cut.roster().names();
     long leading =
         depots.stream()
-            .mapToLong(depot -> cut.through(stream, depot))
+            .mapToLong(depot -> cut.through(delayStream, depot))
             .filter(close -> close <= present)
             .max()
             .orElseThrow();
     return new DueRows(
         before(leading, delay.millis()),
-        depots.stream().filter(depot -> cut.through(stream, depot) > present).toList());
+        depots.stream().filter(depot -> cut.through(delayStream, depot) > present).toList());
   }
 
   private TriggerCursor cursorByDeadline(boolean overdue, long spreadMillis) {
@@ -291,7 +320,7 @@ final class SiftedInput extends ArrangedInput {
 
   /** Every row with an earlier time in the {@link SiftOrder} was due under the settled cut. */
   private long firstUndueTime() {
-    long due = before(settledClose(ownStream()), delayMillis());
+    long due = before(settledClose(stream), delayMillis());
     return Math.max(SiftOrder.NOT_TAKEN + 1, after(due));
   }
 
@@ -314,7 +343,7 @@ final class SiftedInput extends ArrangedInput {
 
   private void queueFrom(long clock, TriggerCursor target) {
     if (read.onlyAnswers()) {
-      history.queueNewRows(target, clock);
+      history.queueNewRows(target, read, clock);
     } else {
       target.queueNewRows(clock);
     }
@@ -343,7 +372,7 @@ final class SiftedInput extends ArrangedInput {
     if (delay == null) {
       return firstIncomplete();
     }
-    long due = before(settledClose(Optional.of(delay.stream())), delay.millis());
+    long due = before(settledClose(delayStream), delay.millis());
     return Math.max(table.since(), Math.min(firstIncomplete(), after(due)));
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import java.util.function.LongConsumer;
 import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
@@ -110,9 +111,13 @@ final class SummarySift {
   }
 
   /** Wraps the receiver of one batch's survivors, which come in ascending order of position. */
-  LongPredicate before(LongPredicate survivors, RowBatch batch) {
+  LongConsumer before(LongConsumer survivors, RowBatch batch) {
     state = BatchState.NEW;
-    return position -> !isWanted(batch, position) || survivors.test(position);
+    return position -> {
+ if (isWanted(batch, position)) {
+ survivors.accept(position);
+ }
+ };
   }
 
   /** If so, the row counts as handed over. */

@@ -3,12 +3,13 @@ package dev.tallymark.engine.arrange;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.row.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +27,14 @@ final class TriggerCursor {
     long end;
     long from;
 
-    Range(long start, long end, long from) {
+    /** If not null, only these rows count, by their places in the segment. */
+    final @Nullable IntArrayList listed;
+
+    Range(long start, long end, long from, @Nullable IntArrayList listed) {
       this.start = start;
       this.end = end;
       this.from = from;
+      this.listed = listed;
     }
 
     /** The clock by which it falls due. */
@@ -47,6 +52,9 @@ final class TriggerCursor {
 
   /** Several times what a usual anti-join takes. With costlier operators a preview is shorter. */
   private static final long PREVIEW_VALUES_PER_ROW = 128;
+
+  /** With more, it does not look for one that is really due, and takes it that there is one. */
+  private static final int MOST_EARLY_RANGES = 256;
 
   private static final int RANGE_BYTES = 48;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -66,6 +74,10 @@ final class TriggerCursor {
 
   private int rangesAfterPurge;
   private long rowsSinceHelp;
+  private @Nullable HistorySkip history;
+
+  /** How far it has sifted ahead for its family, in the present range. */
+  private long helpedTo;
 
   // The range that is being sifted, how far, up to which clock, and the least clock that it
   // skipped.
@@ -95,6 +107,11 @@ final class TriggerCursor {
     return filter;
   }
 
+  /** It then sifts only those old rows that the history cannot skip. */
+  void consult(HistorySkip skip) {
+    history = skip;
+  }
+
   long bytes() {
     return filter.bytes() + (long) RANGE_BYTES * ranges.size();
   }
@@ -104,13 +121,23 @@ final class TriggerCursor {
     if (queued < arrangement.head()
         && queued >= arrangement.tail()
         && arrangement.head() < arrangement.segmentEnd(queued)) {
-      long first = filter.firstCandidate(queued);
+      long first = filter.sieveAt(queued).firstCandidate(queued);
       if (growing != null && growing.end == queued && arrangement.rowOf(queued) > 0) {
         growing.end = first;
       }
       queued = first;
     }
     return queued < arrangement.head();
+  }
+
+  /** Whether it is certain that no row which has come is earlier than one that it has queued. */
+  boolean canPutOffNewRows() {
+    return order == null
+        && queued < arrangement.head()
+        && queued >= arrangement.tail()
+        && arrangement.head() < arrangement.segmentEnd(queued)
+        && ranges.peek() instanceof Range next
+        && next.from <= arrangement.segmentAt(queued).earliest();
   }
 
   /** Takes note of the rows that have come. Those with an earlier clock than this are repeats. */
@@ -129,24 +156,25 @@ final class TriggerCursor {
     purge();
   }
 
-  /** Takes note of one of the rows that have come, unless its clock is before {@code from}. */
-  void queueRow(long row, long from) {
-    if (row >= arrangement.tail() && arrangement.get(row, arrangement.clockColumn()) >= from) {
-      ranges.add(new Range(row, row + 1, arrangement.get(row, arrangement.clockColumn())));
+  /** Takes note of some ascending rows that have come, but for those before {@code from}. */
+  void queueRows(LongArrayList rows, long from) {
+    for (int next = 0; next < rows.size(); ) {
+      long start = rows.getLong(next);
+      var listed = new IntArrayList(1);
+      long earliest = Time.FOR_EVER;
+      long end = start;
+      for (; next < rows.size() && rows.getLong(next) < arrangement.segmentEnd(start); next++) {
+        long row = rows.getLong(next);
+        if (row >= end && row >= arrangement.tail()) {
+          listed.add(arrangement.rowOf(row));
+          earliest = Math.min(earliest, arrangement.get(row, arrangement.clockColumn()));
+          end = row + 1;
+        }
+      }
+      if (!listed.isEmpty()) {
+        ranges.add(new Range(start, end, Math.max(from, earliest), listed));
+      }
     }
-  }
-
-  /** Takes note of the followers among the rows that have come, if their clocks are in a range. */
-  void queueFollowers(long from, long through) {
-    arrangement
-        .arrivals()
-        .forEachFollower(
-            Math.max(queued, arrangement.tail()),
-            row -> {
-              if (arrangement.get(row, arrangement.clockColumn()) <= through) {
-                queueRow(row, from);
-              }
-            });
   }
 
   /** The rows that have come, and have not been queued, count as done. */
@@ -175,44 +203,115 @@ final class TriggerCursor {
     return current != null || (ranges.peek() instanceof Range next && next.due() <= due);
   }
 
+  /** The same, but for the ranges that only fall due early. */
+  boolean mustSiftThrough(long due) {
+    boolean must = current != null && current.from <= due;
+    var early = new ArrayList<Range>(0);
+    while (!must && ranges.peek() instanceof Range next && next.due() <= due) {
+      must = next.from <= due || early.size() == MOST_EARLY_RANGES;
+      if (!must) {
+        early.add(ranges.remove());
+      }
+    }
+    ranges.addAll(early);
+    return must;
+  }
+
   /**
    * Sifts one batch of the earliest range, and hands over the positions of the rows that pass. If
    * it begins that range, it takes the rows with a clock up to {@code through}.
    *
-   * @param survivors says whether it wants more. If not, the rest of the range is queued again.
    * @return how many rows it sifted
    */
-  int siftNext(RowBatch batch, long through, LongPredicate survivors) {
+  int siftNext(RowBatch batch, long through, LongConsumer survivors) {
     Range range = current != null ? current : begin(through);
     long end = range.end;
     int sifted = 0;
     if (position >= arrangement.tail()) {
-      end = filter.select(batch, position, range.end);
-      sifted = (int) (end - position) - keepBetween(batch, range.from, limit);
-      filter.sift(batch);
+      Sieve sieve = filter.sieveAt(position);
+      OptionalLong chosen = selectChosen(batch, range, position);
+      if (chosen.isEmpty() && helpsFamily(batch, sieve, range)) {
+        return 0;
+      }
+      end = chosen.isPresent() ? chosen.getAsLong() : sieve.select(batch, position, range.end);
+      int looked = range.listed == null ? (int) (end - position) : batch.rows.size;
+      sifted = looked - keepBetween(batch, range.from, limit);
+      sieve.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
-        long survivor = batch.positions[batch.rows.slots[i]];
-        if (!survivors.test(survivor)) {
-          end = survivor + 1;
-          requeueFrom(end, range);
-          break;
-        }
+        survivors.accept(batch.positions[batch.rows.slots[i]]);
       }
     }
     rowsSinceHelp += end - position;
     position = end;
     if (position == range.end) {
-      current = null;
-      skipped.ifPresent(from -> ranges.add(new Range(range.start, range.end, from)));
+      finish(range);
     }
     return sifted;
+  }
+
+  /** Fills the batch, and returns how far it has looked, if only some rows of the range count. */
+  private OptionalLong selectChosen(RowBatch batch, Range range, long from) {
+    if (range.listed != null) {
+      long base = from - arrangement.rowOf(from);
+      return OptionalLong.of(batch.selectListed(base, range.listed, from, range.end));
+    }
+    return history != null && history.keysFor(range.from) instanceof RecentKeys recent
+        ? recent.select(arrangement, batch, from, range.end)
+        : OptionalLong.empty();
+  }
+
+  /**
+   * The members of a family catch up with each other, and would then wait while one tests each row.
+   * So they test later rows meanwhile. Says whether it has.
+   */
+  private boolean helpsFamily(RowBatch batch, Sieve sieve, Range range) {
+    if (order != null || !(sieve.familyBusyAt(position) instanceof FamilySift family)) {
+      return false;
+    }
+    helpedTo = Math.max(helpedTo, FamilySift.pageEnd(position));
+    while (helpedTo < range.end && family.isBusyAt(helpedTo)) {
+      helpedTo = FamilySift.pageEnd(helpedTo);
+    }
+    if (helpedTo >= range.end) {
+      return false;
+    }
+    long to = Math.min(range.end, FamilySift.pageEnd(helpedTo));
+    helpedTo =
+        new SiftAhead(family, clock, helpedTo, to, range.from, limit).siftBatch(batch, helpedTo);
+    return true;
+  }
+
+  /**
+   * Cuts the present range short. Its rest gets a bound of its own, which may let a cut through.
+   */
+  void requeueRest() {
+    if (!(current instanceof Range range)) {
+      return;
+    }
+    long[] clocks = new long[(int) (range.end - position)];
+    int row = arrangement.rowOf(position);
+    arrangement
+        .segmentAt(position)
+        .read(arrangement.clockColumn(), row, row + clocks.length, clocks);
+    OptionalLong earliest = LongStream.of(clocks).filter(time -> time >= range.from).min();
+    if (earliest.isPresent()) {
+      long from = Math.max(range.from, leastTime(earliest.getAsLong()));
+      ranges.add(new Range(position, range.end, from, range.listed));
+    }
+    range.end = position;
+    finish(range);
+  }
+
+  private void finish(Range range) {
+    current = null;
+    skipped.ifPresent(from -> ranges.add(new Range(range.start, range.end, from, range.listed)));
   }
 
   /** Offers its next rows: a few more than it has got through since it was last asked. */
   void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
     long wanted = Math.min(mostRows, rowsSinceHelp + rowsSinceHelp / 4);
     rowsSinceHelp = 0;
-    if (order != null || !(filter.denseFamily() instanceof FamilySift family)) {
+    if (order != null || !(filter.sieveAt(position).denseFamily() instanceof FamilySift family)) {
       return;
     }
     var next = new ArrayList<Range>();
@@ -245,7 +344,7 @@ final class TriggerCursor {
       rowsLeft = mostRows;
       workLeft = mostRows * PREVIEW_VALUES_PER_ROW;
       Stream.concat(ranges.stream(), Stream.ofNullable(current))
-          .forEach(range -> left.add(new Range(range.start, range.end, range.from)));
+          .forEach(range -> left.add(new Range(range.start, range.end, range.from, null)));
     }
 
     /** Shows one more batch, or says that none is left. The cursor may move between calls. */
@@ -258,17 +357,18 @@ final class TriggerCursor {
       }
       long workBefore = batch.work;
       OptionalLong wasSkipped = skipped;
-      long end = filter.select(batch, range.start, range.end);
+      Sieve sieve = filter.sieveAt(range.start);
+      long end = sieve.select(batch, range.start, range.end);
       var _ = keepBetween(batch, range.from, Time.FOR_EVER);
       skipped = wasSkipped;
-      filter.sift(batch);
+      sieve.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
         survivors.accept(batch.positions[batch.rows.slots[i]]);
       }
       rowsLeft -= end - range.start;
       workLeft -= batch.work - workBefore;
       if (end < range.end) {
-        left.add(new Range(end, range.end, range.from));
+        left.add(new Range(end, range.end, range.from, null));
       }
       return true;
     }
@@ -295,24 +395,9 @@ final class TriggerCursor {
       }
       return;
     }
-    var range = new Range(start, end, Math.max(earliest, from));
+    var range = new Range(start, end, Math.max(earliest, from), null);
     ranges.add(range);
     growing = earliest >= from ? range : null;
-  }
-
-  /** Cuts the range short. Its rest gets a bound of its own, which may let a cut through. */
-  private void requeueFrom(long start, Range range) {
-    Segment segment = arrangement.segmentAt(range.start);
-    OptionalLong earliest =
-        LongStream.range(start, range.end)
-            .map(at -> segment.get(arrangement.rowOf(at), arrangement.clockColumn()))
-            .filter(time -> time >= range.from)
-            .min();
-    if (earliest.isPresent()) {
-      ranges.add(
-          new Range(start, range.end, Math.max(range.from, leastTime(earliest.getAsLong()))));
-    }
-    range.end = start;
   }
 
   private long leastTime(long clock) {
@@ -324,6 +409,7 @@ final class TriggerCursor {
     growing = range.equals(growing) ? null : growing;
     current = range;
     position = range.start;
+    helpedTo = position;
     limit = through;
     skipped = OptionalLong.empty();
     return range;

@@ -24,7 +24,6 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
-import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -38,7 +37,8 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The triggers of one arranged table, compiled to batch operators. It discards only rows from which
@@ -56,9 +56,6 @@ final class TriggerFilter {
    */
   private static final long MAX_VALUES_PER_ROW = 16_384;
 
-  /** A verdict takes a bit for every row, so it is shared only if one in so many needs one. */
-  private static final int SPARSEST_SHARED = 32;
-
   private final Map<String, ArrangedTable> tables;
   private final Map<String, List<byte[]>> statics;
   private final ArrangedTable own;
@@ -66,15 +63,13 @@ final class TriggerFilter {
   /** The table may have moved to another arrangement by the time that this is closed. */
   private final Arrangement sifted;
 
-  private final List<List<BatchOperator>> pipelines = new ArrayList<>();
+  private Sieve whole;
 
-  private final @Nullable ConstantGuards guards;
-  private @Nullable FamilySift family;
+  /**
+   * For rows after which none has been skipped: its joins look only at the rows that came before.
+   */
+  private Sieve backward;
 
-  /** The verdicts on the batch that was selected last, if they are shared. */
-  private FamilySift.@Nullable Page page;
-
-  private boolean isDense;
   private final long leastClock;
 
   private final Optional<VariableWait> variableWait;
@@ -91,14 +86,20 @@ final class TriggerFilter {
     own = requireNonNull(tables.get(read.relation()));
     sifted = own.arrangement();
     variableWait = read.variableWait();
+    var pipelines = new ArrayList<List<BatchOperator>>();
     for (Trigger trigger : triggers) {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
     }
-    guards = ConstantGuards.of(pipelines);
-    if (FamilySift.suits(pipelines)) {
-      family = sifted.families().join(pipelines, sifted);
-    }
+    whole = new Sieve(sifted, pipelines, true);
+    List<List<BatchOperator>> lookingBack = lookingBack(pipelines);
+    backward = lookingBack.equals(pipelines) ? whole : new Sieve(sifted, lookingBack, true);
     leastClock = triggers.stream().mapToLong(Trigger::leastClock).min().orElse(Time.NEVER);
+  }
+
+  private static List<List<BatchOperator>> lookingBack(List<List<BatchOperator>> pipelines) {
+    UnaryOperator<BatchOperator> turn =
+        one -> one instanceof KeyLookup lookup ? lookup.lookingBack() : one;
+    return pipelines.stream().map(pipeline -> pipeline.stream().map(turn).toList()).toList();
   }
 
   /** No row with an earlier clock passes. */
@@ -122,85 +123,41 @@ final class TriggerFilter {
     unreadStatics.clear();
   }
 
-  /** The first position from this one on, in its segment, that no constant rules out. */
-  long firstCandidate(long position) {
-    Segment segment = sifted.segmentAt(position);
-    return guards == null
-        ? position
-        : segment.start() + guards.firstRow(segment, sifted.rowOf(position));
-  }
-
-  /**
-   * Fills the batch with those rows of a range in one segment that neither a constant nor its
-   * family rules out. Returns how far it has looked.
-   */
-  long select(RowBatch batch, long from, long to) {
-    page = family == null ? null : family.pageAt(from, guards == null);
-    if (page != null) {
-      return page.select(batch, from, to);
-    }
-    if (guards == null) {
-      int count = (int) Math.min(to - from, batch.positions.length);
-      for (int slot = 0; slot < count; slot++) {
-        batch.positions[slot] = from + slot;
-      }
-      batch.selectFirst(count);
-      return from + count;
-    }
-    Segment segment = sifted.segmentAt(from);
-    long start = segment.start();
-    long end = start + guards.select(batch, segment, (int) (from - start), (int) (to - start));
-    isDense = (batch.rows.size - 1L) * SPARSEST_SHARED >= end - from;
-    if (family != null && isDense) {
-      page = family.pageAt(from, true);
-    }
-    return page == null ? end : page.select(batch, from, to);
-  }
-
-  /** Null if it has none, or if its constants find its rows sooner than pages would. */
-  @Nullable FamilySift denseFamily() {
-    return guards == null || isDense ? family : null;
+  /** For a range of rows that begins at this position. */
+  Sieve sieveAt(long position) {
+    return position >= own.skippedBefore() ? backward : whole;
   }
 
   /** Lets only the rows pass that have one of these symbols in a column of the table. */
   void restrict(int column, Collection<String> symbols) {
-    stopSharing();
     var members = new LongOpenHashSet();
     symbols.forEach(symbol -> members.add(Symbols.wordOf(symbol)));
     var test = new Membership(new OwnColumn(sifted, own.arrangedColumn(column)), members);
-    pipelines.forEach(pipeline -> pipeline.addFirst(test));
+    change(pipeline -> Stream.concat(Stream.of(test), pipeline));
   }
 
   /** Lets only the rows pass whose keys have such a hash. */
   void restrictKeys(LongPredicate hashes) {
-    stopSharing();
     var test = new KeyTest(sifted, hashes);
-    pipelines.forEach(pipeline -> pipeline.add(test));
+    change(pipeline -> Stream.concat(pipeline, Stream.of(test)));
   }
 
-  /** Leaves those of the rows that were just selected which pass some trigger. */
-  void sift(RowBatch batch) {
-    if (page != null) {
-      page.sift(batch);
-      page = null;
-    }
-    batch.test(pipelines, batch.rows);
-    batch.rows.keepWhere(batch.passed, true);
+  /** It then shares no verdicts. */
+  private void change(UnaryOperator<Stream<BatchOperator>> ofPipeline) {
+    close();
+    List<List<BatchOperator>> changed =
+        whole.pipelines().stream().map(one -> ofPipeline.apply(one.stream()).toList()).toList();
+    whole = new Sieve(sifted, changed, false);
+    backward = whole;
   }
 
   long bytes() {
-    return family == null ? 0 : family.bytes();
-  }
-
-  private void stopSharing() {
-    if (family != null) {
-      sifted.families().leave(family);
-      family = null;
-    }
+    return whole.bytes() + (backward == whole ? 0 : backward.bytes());
   }
 
   void close() {
-    stopSharing();
+    whole.close();
+    backward.close();
   }
 
   /** A row's likeliest witness is in its own arrangement, where its key need not be looked up. */
@@ -241,7 +198,7 @@ final class TriggerFilter {
       // A variable that only the enclosing join binds must not be taken for the negation's own.
       if (!lookup.negated()
           || (inner.isExact && scope.known.keySet().containsAll(lookup.outer()))) {
-        pipeline.add(new KeyLookup(lookup.negated(), sifted, searched, inner.filters));
+        pipeline.add(new KeyLookup(lookup.negated(), sifted, searched, inner.filters, false));
       }
     }
     return pipeline;

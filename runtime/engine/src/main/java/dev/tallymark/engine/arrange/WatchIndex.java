@@ -1,9 +1,10 @@
 package dev.tallymark.engine.arrange;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class WatchIndex {
   /** Closing a watch sweeps at least so many partitions, so that numbers do not run out. */
   private static final int LEAST_SWEPT = 4;
 
+  private static final int LOCKS = 256;
   private static final int[] NO_ENTRIES = new int[1];
 
   /** Each is probed linearly. No watch has the number zero, so zero is an empty slot. */
@@ -28,24 +30,27 @@ final class WatchIndex {
   private final int[] sizes = new int[NUMBERS];
 
   /** By number. */
-  private final List<@Nullable KeyWatch> members = new ArrayList<>();
+  private final AtomicReferenceArray<@Nullable KeyWatch> members =
+      new AtomicReferenceArray<>(NUMBERS);
+
+  /**
+   * Each guards some partitions, so that programs which add many keys do not wait for each other.
+   */
+  private final List<Object> locks = Stream.generate(Object::new).limit(LOCKS).toList();
 
   private final IntArrayList free = new IntArrayList(0);
   private final IntArrayList closedBeforeRound = new IntArrayList(0);
   private final IntArrayList closedInRound = new IntArrayList(0);
+  private int unused = 1;
   private int nextToSweep;
   private int open;
 
-  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
-  private long prefetched;
-
   WatchIndex() {
     Arrays.fill(partitions, NO_ENTRIES);
-    members.add(null);
   }
 
   synchronized boolean hasRoom() {
-    return members.size() < NUMBERS || !free.isEmpty();
+    return unused < NUMBERS || !free.isEmpty();
   }
 
   synchronized boolean isUnused() {
@@ -55,12 +60,9 @@ final class WatchIndex {
   /** Returns the watch's number. */
   synchronized int admit(KeyWatch watch) {
     open++;
-    if (free.isEmpty()) {
-      members.add(watch);
-      return members.size() - 1;
-    }
-    members.set(free.topInt(), watch);
-    return free.popInt();
+    int number = free.isEmpty() ? unused++ : free.popInt();
+    members.set(number, watch);
+    return number;
   }
 
   synchronized void dismiss(int number, int keys) {
@@ -70,8 +72,10 @@ final class WatchIndex {
     for (long swept = 0, entries = 0;
         swept < LEAST_SWEPT || (entries < 2L * keys && swept < NUMBERS);
         swept++) {
-      entries += sizes[nextToSweep];
-      rebuild(nextToSweep, 0);
+      synchronized (lockOf(nextToSweep)) {
+        entries += sizes[nextToSweep];
+        rebuild(nextToSweep, 0);
+      }
       if (++nextToSweep == NUMBERS) {
         nextToSweep = 0;
         free.addAll(closedBeforeRound);
@@ -83,44 +87,52 @@ final class WatchIndex {
   }
 
   /** Says whether the key is new to the watch. */
-  synchronized boolean add(int number, long hash) {
-    if (has(number, hash)) {
-      return false;
-    }
+  boolean add(int number, long hash) {
     int partition = partitionOf(hash);
-    if (4L * (sizes[partition] + 1) > 3L * partitions[partition].length) {
-      rebuild(partition, 2);
+    synchronized (lockOf(partition)) {
+      if (has(number, hash)) {
+        return false;
+      }
+      if (4L * (sizes[partition] + 1) > 3L * partitions[partition].length) {
+        rebuild(partition, 2);
+      }
+      place(partition, restOf(hash) | number);
+      return true;
     }
-    place(partition, restOf(hash) | number);
-    return true;
   }
 
-  synchronized boolean has(int number, long hash) {
-    int[] slots = partitions[partitionOf(hash)];
-    int at = homeOf(restOf(hash), slots);
-    while (slots[at] != 0 && slots[at] != (restOf(hash) | number)) {
-      at = after(at, slots);
+  boolean has(int number, long hash) {
+    synchronized (lockOf(partitionOf(hash))) {
+      int[] slots = partitions[partitionOf(hash)];
+      int at = homeOf(restOf(hash), slots);
+      while (slots[at] != 0 && slots[at] != (restOf(hash) | number)) {
+        at = after(at, slots);
+      }
+      return slots[at] != 0;
     }
-    return slots[at] != 0;
   }
 
-  /** Tells each watch of those among some new rows that have its keys. */
-  synchronized void hear(long[] hashes, long[] positions, int count) {
-    long sum = 0;
+  /** Finds the watches that have the keys of some consecutive rows. No member may be at work. */
+  void search(long[] hashes, long first, int count, KeyWatches.Hits hits) {
+    int[] homes = new int[count];
     for (int i = 0; i < count; i++) {
       int[] slots = partitions[partitionOf(hashes[i])];
-      sum += slots[homeOf(restOf(hashes[i]), slots)];
+      homes[i] = slots[homeOf(restOf(hashes[i]), slots)];
     }
-    prefetched = sum;
     for (int i = 0; i < count; i++) {
       int[] slots = partitions[partitionOf(hashes[i])];
       int rest = restOf(hashes[i]);
-      for (int at = homeOf(rest, slots); slots[at] != 0; at = after(at, slots)) {
-        if (restOf(slots[at]) == rest && members.get(slots[at] - rest) instanceof KeyWatch watch) {
-          watch.note(positions[i]);
+      int at = homeOf(rest, slots);
+      for (int entry = homes[i]; entry != 0; at = after(at, slots), entry = slots[at]) {
+        if (restOf(entry) == rest && members.get(entry - rest) instanceof KeyWatch watch) {
+          hits.add(watch, first + i);
         }
       }
     }
+  }
+
+  private Object lockOf(int partition) {
+    return locks.get(partition % LOCKS);
   }
 
   /** Leaves the entries of open watches, in twice the room that they and some more need. */

@@ -75,7 +75,7 @@ final class WindowCounter {
   private final @Nullable RowFilter filter;
 
   /** Spares the exact tests most of the rows that would fail them. */
-  private final TriggerFilter sieve;
+  private final Sieve sieve;
 
   /** By their starts. */
   private final TreeMap<Long, CountedWindow> windows = new TreeMap<>();
@@ -106,7 +106,8 @@ final class WindowCounter {
       long from) {
     WindowedCount count = read.count().orElseThrow();
     sieve =
-        new TriggerFilter(read, read.triggers(), Map.of(read.relation(), table), setup.statics());
+        new TriggerFilter(read, read.triggers(), Map.of(read.relation(), table), setup.statics())
+            .sieveAt(0);
     this.from = from;
     wholeFrom = from;
     question = Question.of(table, count);

@@ -1,7 +1,5 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.engine.store.Index;
-import dev.tallymark.engine.store.Rows;
 import org.jspecify.annotations.Nullable;
 
 /** Holds once if its body has no binding. */
@@ -13,8 +11,8 @@ final class Absence extends Level {
   }
 
   @Override
-  @Nullable Index expect(long[] registers) {
-    return body.expect(Rows.NONE);
+  @Nullable Level expect(long[] registers, @Nullable Match known) {
+    return body.expect(known);
   }
 
   @Override

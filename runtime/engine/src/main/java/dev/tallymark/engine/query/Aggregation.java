@@ -67,6 +67,11 @@ final class Aggregation extends Level {
   }
 
   @Override
+  @Nullable Level expect(long[] registers, @Nullable Match known) {
+    return body.expect(known);
+  }
+
+  @Override
   void open(long[] registers) {
     machine.spend(outer.length / Machine.WORDS_PER_FUEL);
     group.load(registers, outer);

@@ -7,6 +7,9 @@ import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that match an atom whose table is kept outside the engine. Its key must be known. */
 final class InPlaceProbe extends Level {
@@ -27,6 +30,7 @@ final class InPlaceProbe extends Level {
   private final long[] tuple;
   private final long[] interval = new long[2];
   private final Out key = new Out();
+  private final List<byte[]> expected = new ArrayList<>(0);
   private int row = Rows.NONE;
 
   /** The store of {@code match} belongs to this probe, and holds the row that was found last. */
@@ -54,14 +58,39 @@ final class InPlaceProbe extends Level {
         finished = true;
       }
     }
+    byte[] wanted = keyIn(registers);
+    machine.spend(wanted.length / BYTES_PER_FUEL);
+    search.start(wanted, interval[0], interval[1]);
+  }
+
+  private byte[] keyIn(long[] registers) {
     key.clear();
     if (symbolic[source.keyColumn()]) {
       machine.symbols().write(registers[keyRegister], key);
     } else {
       Values.writeNumber(key, registers[keyRegister]);
     }
-    machine.spend(key.size() / BYTES_PER_FUEL);
-    search.start(key.toBytes(), interval[0], interval[1]);
+    return key.toBytes();
+  }
+
+  @Override
+  @Nullable Level expect(long[] registers, @Nullable Match known) {
+    if (known == null || !known.binds(keyRegister)) {
+      return null;
+    }
+    // Hints cost no fuel, so they must not copy long keys.
+    if (expected.isEmpty() || expected.getLast().length <= BYTES_PER_FUEL) {
+      expected.add(keyIn(registers));
+    }
+    return this;
+  }
+
+  @Override
+  void fetchExpected() {
+    if (expected.size() > 1) {
+      source.prefetch(expected);
+    }
+    expected.clear();
   }
 
   @Override

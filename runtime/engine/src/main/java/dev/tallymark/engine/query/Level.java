@@ -1,6 +1,5 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.engine.store.Index;
 import org.jspecify.annotations.Nullable;
 
 /** One loop of a query. All its state is in fields, so that it can stop when the fuel runs out. */
@@ -16,10 +15,15 @@ abstract class Level {
 
   boolean finished;
 
-  /** The large index that this is about to search, which has been told so. Only a hint. */
-  @Nullable Index expect(long[] registers) {
+  /**
+   * Notes a search that is to come, and returns the level that can {@link #fetchExpected} for it,
+   * if any. Only a hint. Of the registers, only those that {@code known} binds are valid.
+   */
+  @Nullable Level expect(long[] registers, @Nullable Match known) {
     return null;
   }
+
+  void fetchExpected() {}
 
   abstract void open(long[] registers);
 

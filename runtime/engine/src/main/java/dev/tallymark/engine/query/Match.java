@@ -60,6 +60,15 @@ final class Match {
     return true;
   }
 
+  boolean binds(int register) {
+    for (int i = 1; i < binds.length; i += 2) {
+      if (binds[i] == register) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** How many columns it reads. */
   int width() {
     return (binds.length + tests.length) / 2;

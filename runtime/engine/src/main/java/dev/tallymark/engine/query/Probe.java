@@ -43,14 +43,22 @@ final class Probe extends Level {
   }
 
   @Override
-  @Nullable Index expect(long[] registers) {
+  @Nullable Level expect(long[] registers, @Nullable Match known) {
     if (key.length == 0 || !store.rows().areMany()) {
       return null;
     }
     loadKey(registers);
-    Index searched = index == null ? store.primary() : index;
-    searched.expect(tuple);
-    return searched;
+    searched().expect(tuple);
+    return this;
+  }
+
+  @Override
+  void fetchExpected() {
+    searched().fetchExpected();
+  }
+
+  private Index searched() {
+    return index == null ? store.primary() : index;
   }
 
   @Override

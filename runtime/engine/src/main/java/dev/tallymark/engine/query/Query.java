@@ -1,6 +1,5 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.seal.Need;
@@ -65,23 +64,20 @@ public final class Query {
 
   /** Brings into the cache what the first loop will read for these rows. Not while it runs. */
   public void fetch(int[] rows, int from, int to) {
-    Index searched = null;
+    Level searched = null;
     for (int i = from; i < to && (i == from || searched != null); i++) {
-      searched = expect(rows[i]);
+      if (delta != null) {
+        delta.take(rows[i], scope.registers());
+      }
+      searched = expect(delta);
     }
     if (searched != null) {
       searched.fetchExpected();
     }
   }
 
-  @Nullable Index expect(int row) {
-    if (levels.length == 0) {
-      return null;
-    }
-    if (delta != null) {
-      delta.take(row, scope.registers());
-    }
-    return levels[0].expect(scope.registers());
+  @Nullable Level expect(@Nullable Match known) {
+    return levels.length == 0 ? null : levels[0].expect(scope.registers(), known);
   }
 
   public Outcome next() {

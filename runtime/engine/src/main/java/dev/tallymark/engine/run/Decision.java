@@ -14,11 +14,15 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Step.Decide} at work: its pending candidates, and the verdict on each. */
 final class Decision implements Holder {
+  private static final int FETCHED_TOGETHER = 128;
+
+  /** What the searches of more candidates read would not stay in the cache. */
+  private static final int MOST_FETCHED = 1_024;
+
   private final Machine machine;
   private final Cuts cuts;
   private final LiveTable head;
@@ -26,7 +30,7 @@ final class Decision implements Holder {
   private final Waiting waiting;
   private final Query verdict;
   private final @Nullable TurnOrder order;
-  private final IntConsumer makeReady = this::makeReady;
+
   private Runnable onReady = () -> {};
   private @Nullable Covered open;
   private @Nullable Query survival;
@@ -93,7 +97,20 @@ final class Decision implements Holder {
 
   /** Moves the candidates that the cut covers among the ready ones. False if the fuel ran out. */
   boolean wake(Cut cut) {
-    return waiting.wake(cut, makeReady);
+    var woken = new IntArrayList(0);
+    boolean done =
+        waiting.wake(
+            cut,
+            row -> {
+              makeReady(row);
+              if (woken.size() < MOST_FETCHED) {
+                woken.add(row);
+              }
+            });
+    for (int from = 0; open == null && from + 1 < woken.size(); from += FETCHED_TOGETHER) {
+      verdict.fetch(woken.elements(), from, Math.min(woken.size(), from + FETCHED_TOGETHER));
+    }
+    return done;
   }
 
   boolean hasReady() {

@@ -22,7 +22,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A join of two streams that starts at 1,000, while both are being backfilled. */
@@ -48,7 +50,7 @@ class HistorySkipTest {
   private final List<Object> answers = new ArrayList<>();
   private final Engine.Sink sink =
       (_, tuple) -> answers.add(Values.decode(tuple.values()).getFirst());
-  private ArrangedEngine engine = startEngine();
+  private ArrangedEngine engine = startEngine(JOIN);
 
   @Test
   void anEarlyRowLeavesTheHistorySkippedAndStillMeetsItsOldPartner() {
@@ -60,12 +62,42 @@ class HistorySkipTest {
   }
 
   @Test
-  void onceTheBackfillHasPassedTheStartAnOldRowIsSifted() {
-    byStream.values().forEach(rows -> rows.arrivals().expectThrough(3_000));
+  void withTooManyNewKeysAnOldRowIsStillSifted() {
+    IntStream.range(0, 1_000).forEach(i -> append("seen", "other" + i, 2_000));
+    appendOldPair("old");
+    answers.clear();
     append("seen", "overtaken", 2_000);
     append("sent", "overtaken", 10);
 
     assertThat(answers).containsExactly("overtaken");
+  }
+
+  @Test
+  void historyStaysSkippedWhileSomeDepotsAreLiveAlready() {
+    for (int i = 0; i < 400; i++) {
+      append("seen", "live" + i, 2_000);
+      IntStream.range(0, 9).forEach(_ -> appendOldPair("old"));
+      append("sent", "live" + i / 2, 10 + i);
+    }
+
+    assertThat(Set.copyOf(answers)).hasSize(200).doesNotContain("old");
+  }
+
+  @Test
+  void anOldRowMeetsTheLastOfManyNewOnes() {
+    IntStream.range(0, 400).forEach(i -> append("seen", "live" + i, 2_000));
+    append("sent", "live399", 10);
+
+    assertThat(answers).containsExactly("live399");
+  }
+
+  @Test
+  void aNewRowFindsAnOldPartnerThatCameAfterItAndWasSkipped() {
+    engine = startEngine(JOIN.replace("sent{", "seen{"));
+    rowsOf("seen").append(Values.encode(List.of("early", 2_000L)));
+    append("seen", "early", 10);
+
+    assertThat(answers).containsExactly("early");
   }
 
   @Test
@@ -80,7 +112,7 @@ class HistorySkipTest {
 
   @Test
   void aRestoredEngineSkipsNothingIfANewRowIsSettled() throws IOException {
-    byStream.values().forEach(rows -> rows.arrivals().stop());
+
     append("seen", "settled", 2_000);
     engine.advance(cut(5, 2_000));
     drain();
@@ -119,19 +151,18 @@ class HistorySkipTest {
     while (!engine.run(1_000)) {}
   }
 
-  private ArrangedEngine startEngine() {
+  private ArrangedEngine startEngine(String program) {
     Stage stage =
-        Compiler.compile(SCHEMA, new Source("p", JOIN), new Layout.Fleet(1))
+        Compiler.compile(SCHEMA, new Source("p", program), new Layout.Fleet(1))
             .orElseThrow()
             .stages()
             .get(1);
     List<ArrangedRead> reads = ArrangedReads.of(SCHEMA, stage);
     var context = new ArrangementContext(new MemoryFiles(), 1, LIMITS);
-    var earlyKeys = new KeyFilter(LIMITS.watchedKeys());
+
     for (ArrangedRead read : reads) {
       var rows = new Arrangement(SCHEMA, read.spec(), context);
-      rows.arrivals().start(earlyKeys);
-      rows.arrivals().expectThrough(500);
+
       byStream.put(streamOf(read), rows);
     }
     var setup = new Engine.Setup(SCHEMA, stage, Map.of(), Time.NEVER);

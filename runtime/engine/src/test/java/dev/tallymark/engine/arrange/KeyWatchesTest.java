@@ -3,6 +3,7 @@ package dev.tallymark.engine.arrange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Pages;
+import dev.tallymark.storage.Workers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,9 +22,7 @@ class KeyWatchesTest {
     for (int i = 0; i < hashes.length; i++) {
       all.get(i).add(hashes[i]);
     }
-    for (int i = 0; i < hashes.length; i++) {
-      watches.hear(new long[] {hashes[i]}, new long[] {i}, 1);
-    }
+    watches.hear(0, hashes.length, position -> hashes[(int) position], Workers.ALONE);
 
     assertThat(watches.searchesPerRow()).isOne();
     for (int i = 0; i < hashes.length; i++) {

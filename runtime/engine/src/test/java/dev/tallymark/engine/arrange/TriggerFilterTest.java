@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.analyzer.plan.LocalWork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
@@ -113,6 +114,21 @@ class TriggerFilterTest {
   }
 
   @Test
+  void aProgramForAListOfDepotsLooksOnlyAtTheirRows() {
+    LongStream.range(0, 40_000).forEach(at -> scan("p" + at, "d" + at % 100, at, 1));
+    var _ = rows.flush();
+    TriggerFilter listed =
+        filterOf(
+            SILENT.formatted(9).replace("at: t}", "at: t, depot: d}, ours(d)")
+                + ".\n.decl ours(d: symbol)\nours(\"d7\").\nours(\"d57\")",
+            0);
+
+    assertThat(survivorsOf(listed))
+        .isEqualTo(LongStream.range(0, 800).mapToObj(i -> 50 * i + 7).toList());
+    assertThat(batch.work).isLessThan(800 * 10);
+  }
+
+  @Test
   void otherWorkersSiftAheadOfALoneProgramWhichFindsTheSameRows() {
     LongStream.range(0, 40_000).forEach(at -> scan("p" + at / 10, "d0", at, 1));
     TriggerFilter lone = filterOf(SILENT.formatted(9), 0);
@@ -165,7 +181,7 @@ class TriggerFilterTest {
     String program =
         ".decl found(parcel: symbol, at: time) .output found\nfound(p, t) :- " + body + ".";
     Stage stage =
-        Compiler.compile(SCHEMA, new Source("p", program), new Layout.Fleet(1))
+        Compiler.compile(SCHEMA, new Source("p", program), new Layout.Fleet(1, body.contains("ours") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS))
             .orElseThrow()
             .stages()
             .get(1);

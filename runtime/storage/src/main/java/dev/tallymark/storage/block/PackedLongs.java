@@ -4,6 +4,9 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +185,30 @@ public final class PackedLongs {
       }
     }
     return to;
+  }
+
+  /** Marks the indexes of a range whose numbers pass a test. It may be shown damaged ones. */
+  public void mark(int from, int to, LongPredicate test, BitSet marks) {
+    if (bits == 0) {
+      IntStream.range(from, to).filter(index -> test.test(get(index))).forEach(marks::set);
+      return;
+    }
+    for (int index = from, number = lineNumberOf(from); index < to; number++) {
+      int line = offsetOf(number);
+      int first = number * perLine;
+      for (int end = Math.min(to, first + perLine); index < end; ) {
+        int count = Math.min(Long.SIZE, end - index);
+        long passed = 0;
+        for (int i = 0; i < count; i++) {
+          passed |= (test.test(extract(line, index - first + i)) ? 1L : 0) << i;
+        }
+        for (; passed != 0; passed &= passed - 1) {
+          marks.set(index + Long.numberOfTrailingZeros(passed));
+        }
+        index += count;
+      }
+      block.check(line);
+    }
   }
 
   /** How many numbers are less than this one. They must be in ascending order. */

@@ -24,7 +24,7 @@ public final class KeyIds {
   static final int BITS = Integer.SIZE + ORDINAL_BITS;
 
   /** Keys are divided by their first bits, so that each of several threads can index its own. */
-  static final int PARTITION_BITS = 3;
+  static final int PARTITION_BITS = 5;
 
   static final int PARTITION_SHIFT = BITS - PARTITION_BITS;
   public static final int PARTITIONS = 1 << PARTITION_BITS;

@@ -78,10 +78,19 @@ public final class KeyProbe {
   }
 
   /** Finds the texts of keys that have rows, for {@link #writeText}. */
-  public void findTexts(KeyIndex index, long[] keys) {
-    System.arraycopy(keys, 0, ids, 0, keys.length);
-    search(index, keys.length, 0, null);
-    copyTexts(keys.length);
+  public void findTexts(KeyIndex index, long[] keys, int count) {
+    System.arraycopy(keys, 0, ids, 0, count);
+    search(index, count, 0, null);
+    copyTexts(count);
+    release(count);
+  }
+
+  /** Replaces the first ids of some keys by the states of keys with the same hashes. */
+  public void guessStates(KeyIndex index, long[] keys, int count) {
+    System.arraycopy(keys, 0, ids, 0, count);
+    search(index, count, KeyIds.LAST_ORDINAL, null);
+    System.arraycopy(states, 0, keys, 0, count);
+    release(count);
   }
 
   public void writeText(int slot, Out out) {

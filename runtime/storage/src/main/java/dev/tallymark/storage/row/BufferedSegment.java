@@ -2,13 +2,19 @@ package dev.tallymark.storage.row;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A segment in the write buffer. Several threads may fill rows of their own at once. */
 public final class BufferedSegment implements Segment {
   private static final int INDEXED_WORD_BYTES = 80;
+
+  /** Finding the rows of a word costs about as much as a look at so many rows. */
+  private static final int ROWS_PER_SEARCH = 8;
 
   /** The rows of each word of one column. The first reader after an append brings it up to date. */
   private static final class RowsByWord {
@@ -152,17 +158,64 @@ public final class BufferedSegment implements Segment {
   }
 
   @Override
-  public int findEqual(int column, long word, int from, int to, int[] found) {
-    if (!(rowsByWord(column).get(word) instanceof IntArrayList rows)) {
-      return 0;
+  public void markAny(int column, LongSet wanted, int from, int to, BitSet marks) {
+    if (isQuickerToScan(wanted, to - from)) {
+      for (int row = from; row < to; row++) {
+        if (wanted.contains(words[column][row])) {
+          marks.set(row);
+        }
+      }
+      return;
     }
-    int place = Arrays.binarySearch(rows.elements(), 0, rows.size(), from);
-    int count = 0;
-    for (int i = place < 0 ? ~place : place;
-        i < rows.size() && rows.getInt(i) < to && count < found.length;
-        i++) {
-      found[count++] = rows.getInt(i);
+    for (LongIterator each = wanted.iterator(); each.hasNext(); ) {
+      if (rowsByWord(column).get(each.nextLong()) instanceof IntArrayList rows) {
+        for (int i = placeOf(from, rows); i < rows.size() && rows.getInt(i) < to; i++) {
+          marks.set(rows.getInt(i));
+        }
+      }
     }
-    return count;
+  }
+
+  @Override
+  public int skipOthers(int column, LongSet wanted, int from) {
+    int first = from;
+    for (; first < size && isQuickerToScan(wanted, first - from); first++) {
+      if (wanted.contains(words[column][first])) {
+        return first;
+      }
+    }
+    int found = size;
+    for (LongIterator each = wanted.iterator(); first < size && each.hasNext(); ) {
+      if (rowsByWord(column).get(each.nextLong()) instanceof IntArrayList rows
+          && rows.getInt(rows.size() - 1) >= first) {
+        found = Math.min(found, rows.getInt(placeOf(first, rows)));
+      }
+    }
+    return found;
+  }
+
+  private static boolean isQuickerToScan(LongSet wanted, int rows) {
+    return rows <= ROWS_PER_SEARCH * wanted.size();
+  }
+
+  /** Where the first of some ascending rows is that is not before this one. */
+  private static int placeOf(int row, IntArrayList rows) {
+    int place = Arrays.binarySearch(rows.elements(), 0, rows.size(), row);
+    return place < 0 ? ~place : place;
+  }
+
+  @Override
+  public void read(int column, int from, int to, long[] into) {
+    System.arraycopy(words[column], from, into, 0, to - from);
+  }
+
+  @Override
+  public long leastFrom(int from, int column) {
+    long[] own = words[column];
+    long least = Long.MAX_VALUE;
+    for (int row = from; row < size; row++) {
+      least = Math.min(least, own[row]);
+    }
+    return least;
   }
 }

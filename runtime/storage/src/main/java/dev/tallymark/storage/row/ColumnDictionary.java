@@ -4,6 +4,10 @@ import dev.tallymark.seal.In;
 import dev.tallymark.storage.block.Block;
 import dev.tallymark.storage.block.PackedLongs;
 import dev.tallymark.storage.block.PackedTexts;
+import dev.tallymark.storage.block.Spans;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.function.LongPredicate;
 
 /**
  * The distinct values of one column of a packed segment, in the order of their words. A value's
@@ -12,6 +16,9 @@ import dev.tallymark.storage.block.PackedTexts;
  */
 final class ColumnDictionary {
   static final int GROUP_ROWS = 32;
+
+  /** A binary search costs about as much as a look at so many words. */
+  private static final int WORDS_PER_SEARCH = 24;
 
   private final PackedLongs words;
 
@@ -55,44 +62,52 @@ final class ColumnDictionary {
     }
   }
 
-  /** See {@link Segment#findEqual}. */
-  int findEqual(PackedLongs codes, long word, int from, int to, int[] found) {
-    int code = words.rank(word);
-    int end = code;
-    while (end < words.size() && words.get(end) == word) {
-      end++;
+  /** See {@link Segment#markAny}. */
+  void markAny(PackedLongs codes, LongSet wanted, int from, int to, BitSet marks) {
+    BitSet matching = codesOf(wanted);
+    if (matching.isEmpty()) {
+      return;
     }
-    if (end == code) {
-      return 0;
+    LongPredicate test = code -> matching.get((int) code);
+    if (groupStarts.size() == 0 || 2 * matching.cardinality() > size()) {
+      codes.mark(from, to, test, marks);
+      return;
     }
-    if (end > code + 1 || groupStarts.size() == 0) {
-      return scan(codes, code, end - 1, from, to, found, 0);
+    BitSet found = groupsOf(matching, from / GROUP_ROWS, Math.ceilDiv(to, GROUP_ROWS));
+    for (int group = found.nextSetBit(0); group >= 0; ) {
+      int end = found.nextClearBit(group);
+      codes.mark(Math.max(from, group * GROUP_ROWS), Math.min(to, end * GROUP_ROWS), test, marks);
+      group = found.nextSetBit(end);
     }
-    int last = (int) groupStarts.get(code + 1);
-    int next = groups.find((int) groupStarts.get(code), last, from / GROUP_ROWS, Long.MAX_VALUE);
-    int count = 0;
-    for (; next < last && count < found.length; next++) {
-      int first = (int) groups.get(next) * GROUP_ROWS;
-      if (first >= to) {
-        break;
-      }
-      int after = Math.min(to, first + GROUP_ROWS);
-      count = scan(codes, code, code, Math.max(from, first), after, found, count);
-    }
-    return count;
   }
 
-  /** Adds the rows whose numbers lie in a range to those that were found, and returns how many. */
-  static int scan(
-      PackedLongs column, long low, long high, int from, int to, int[] found, int foundBefore) {
-    int count = foundBefore;
-    for (int row = from; count < found.length; row++) {
-      row = column.find(row, to, low, high);
-      if (row >= to) {
-        break;
-      }
-      found[count++] = row;
+  private BitSet codesOf(LongSet wanted) {
+    var matching = new BitSet();
+    if (wanted.size() * WORDS_PER_SEARCH > size()) {
+      words.mark(0, size(), wanted::contains, matching);
+      return matching;
     }
-    return count;
+    for (long word : wanted) {
+      for (int code = words.rank(word); code < size() && words.get(code) == word; code++) {
+        matching.set(code);
+      }
+    }
+    return matching;
+  }
+
+  /** Those of a range of groups that have one of some codes. */
+  private BitSet groupsOf(BitSet codes, int from, int to) {
+    var found = new BitSet(to);
+    for (int code = codes.nextSetBit(0); code >= 0; code = codes.nextSetBit(code + 1)) {
+      long span = groupStarts.span(code);
+      long[] own = new long[Spans.length(span)];
+      groups.read(Spans.start(span), Spans.end(span), own, 0);
+      for (long group : own) {
+        if (from <= group && group < to) {
+          found.set((int) group);
+        }
+      }
+    }
+    return found;
   }
 }

@@ -7,7 +7,10 @@ import dev.tallymark.storage.block.Block;
 import dev.tallymark.storage.block.BlockBuilder;
 import dev.tallymark.storage.block.BlockImage;
 import dev.tallymark.storage.block.PackedLongs;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A segment in a block of a file. */
@@ -112,9 +115,26 @@ final class PackedSegment implements Segment {
   }
 
   @Override
-  public int findEqual(int column, long word, int from, int to, int[] found) {
-    return dictionaries[column] instanceof ColumnDictionary listed
-        ? listed.findEqual(columns[column], word, from, to, found)
-        : ColumnDictionary.scan(columns[column], word, word, from, to, found, 0);
+  public void markAny(int column, LongSet wanted, int from, int to, BitSet marks) {
+    if (dictionaries[column] instanceof ColumnDictionary listed) {
+      listed.markAny(columns[column], wanted, from, to, marks);
+    } else {
+      columns[column].mark(from, to, wanted::contains, marks);
+    }
+  }
+
+  @Override
+  public void read(int column, int from, int to, long[] into) {
+    columns[column].read(from, to, into, 0);
+    if (dictionaries[column] instanceof ColumnDictionary listed) {
+      listed.translate(into, to - from);
+    }
+  }
+
+  @Override
+  public long leastFrom(int from, int column) {
+    long[] words = new long[size - from];
+    read(column, from, size, words);
+    return LongStream.of(words).min().orElse(Long.MAX_VALUE);
   }
 }

@@ -1,5 +1,8 @@
 package dev.tallymark.storage.row;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+
 /** Consecutive rows of a table, as columns of words. Any thread may read it between appends. */
 public sealed interface Segment permits BufferedSegment, PackedSegment {
   /** The position of its first row. */
@@ -20,6 +23,12 @@ public sealed interface Segment permits BufferedSegment, PackedSegment {
   /** Replaces the ascending numbers of some rows by their words in a column. */
   void gather(int column, long[] rows, int count);
 
+  /** Copies the words of consecutive rows. */
+  void read(int column, int from, int to, long[] into);
+
+  /** The least word of a column, from this row on. */
+  long leastFrom(int from, int column);
+
   /** The text of a symbol whose word is a hash. It must not be changed. */
   byte[] text(int row, int column);
 
@@ -28,12 +37,17 @@ public sealed interface Segment permits BufferedSegment, PackedSegment {
     return Symbols.isHash(word) ? text(row, column) : Symbols.textOf(word);
   }
 
-  /** How many different words a column has, or zero if {@link #findEqual} must look at each row. */
+  /** How many different words a column has, or zero if {@link #markAny} must look at each row. */
   int distinctWords(int column);
 
   /**
-   * Finds the rows of a range that have a word in a column, in ascending order, until {@code found}
-   * is full. Returns how many it found. Its cost follows that number, and not the range.
+   * Marks the rows of a range that have one of some words in a column. Where the column has many
+   * values, the cost follows the number of those rows, and not the range.
    */
-  int findEqual(int column, long word, int from, int to, int[] found);
+  void markAny(int column, LongSet wanted, int from, int to, BitSet marks);
+
+  /** No row from one up to the result has one of the words. It skips only what is quick to skip. */
+  default int skipOthers(int column, LongSet wanted, int from) {
+    return from;
+  }
 }

@@ -28,10 +28,12 @@ final class Appender {
   private static final class Piece {
     final NewRows rows;
     final PieceKeys keys;
+    final LongSummaryStatistics clocks;
     long firstPosition;
     boolean hasHotKeys;
 
-    Piece(NewRows rows, PieceKeys keys) {
+    Piece(NewRows rows, PieceKeys keys, LongSummaryStatistics clocks) {
+      this.clocks = clocks;
       this.rows = rows;
       this.keys = keys;
     }
@@ -62,9 +64,7 @@ final class Appender {
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
       piece.firstPosition = segments.head() + clocks.getCount();
-      for (int row = 0; row < piece.rows.size; row++) {
-        clocks.accept(piece.rows.words[table.clockColumn()][row]);
-      }
+      clocks.combine(piece.clocks);
     }
     segments.extend((int) clocks.getCount());
     int step = cores.count() == 1 ? KeyIds.PARTITIONS : 1;
@@ -78,7 +78,9 @@ final class Appender {
 
   private Piece pieceOf(NewRows rows) {
     return new Piece(
-        rows, new PieceKeys(seed, rows.source, rows.words[table.keyColumn()], rows.size));
+        rows,
+        new PieceKeys(seed, rows.source, rows.words[table.keyColumn()], rows.size),
+        rows.words(table.clockColumn()).summaryStatistics());
   }
 
   private void index(Piece[] pieces, int firstPartition, int endPartition, int worker) {
