@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -241,7 +240,11 @@ final class SiftedInput extends ArrangedInput {
       return 0;
     }
     var positions = new LongArrayList(0);
-    int sifted = next.siftNext(batch, through, summary == null ? positions::add : summary.before(positions::add, batch));
+    int sifted =
+        next.siftNext(
+            batch,
+            through,
+            summary == null ? positions::add : summary.before(positions::add, batch));
     boolean wantsMore = true;
     for (Tuple row : table.tuples(positions, batch)) {
       wantsMore = survivors.take(read.relation(), row);

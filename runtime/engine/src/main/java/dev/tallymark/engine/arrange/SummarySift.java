@@ -1,6 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import java.util.function.LongConsumer;
 import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
@@ -13,7 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,10 +113,10 @@ final class SummarySift {
   LongConsumer before(LongConsumer survivors, RowBatch batch) {
     state = BatchState.NEW;
     return position -> {
- if (isWanted(batch, position)) {
- survivors.accept(position);
- }
- };
+      if (isWanted(batch, position)) {
+        survivors.accept(position);
+      }
+    };
   }
 
   /** If so, the row counts as handed over. */

@@ -1,6 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import dev.tallymark.analyzer.plan.LocalWork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
@@ -8,6 +7,7 @@ import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
@@ -181,7 +181,11 @@ class TriggerFilterTest {
     String program =
         ".decl found(parcel: symbol, at: time) .output found\nfound(p, t) :- " + body + ".";
     Stage stage =
-        Compiler.compile(SCHEMA, new Source("p", program), new Layout.Fleet(1, body.contains("ours") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS))
+        Compiler.compile(
+                SCHEMA,
+                new Source("p", program),
+                new Layout.Fleet(
+                    1, body.contains("ours") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS))
             .orElseThrow()
             .stages()
             .get(1);
