@@ -1,6 +1,5 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.fakes.World;
@@ -11,74 +10,97 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.seal.flow.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What it costs to keep track of many programs at many depots: {@code FleetCosts NORTHGATE-DIR
- * DEPOTS PROGRAMS}. A twin of each of two shards and the depots run the production code in virtual
- * time, with the benchmark's programs and hardly any facts. So nearly all the time goes to seals,
- * orders and cuts.
+ * DEPOTS PROGRAMS SHARDS}. One twin of each shard and the depots run the production code in virtual
+ * time, with the benchmark's programs and few facts. So most of the time goes to seals, orders and
+ * cuts. The twins' work takes virtual time too, so messages queue up as they would on a real node.
  */
 public final class FleetCosts {
-  private static final long HOUR = 3_600_000;
-  private static final long FACTS_PER_HOUR = 200;
-  private static final long HISTORY_MILLIS = 50 * HOUR;
-  private static final int SHARDS = 2;
-  private static final int DEPLOYS_PER_SECOND = 500;
+  private static final long FACTS_PER_DEPOT_AND_HOUR = 1_000;
+  private static final int OLD_CLOSES = 80;
+  private static final long MILLIS_PER_OLD_CLOSE = 15_000;
+  private static final int DEPLOYS_PER_SECOND = 200;
 
   private final World world = new World(1);
-  private final ThreadTimes times = new ThreadTimes(SharingCosts::cpuNanos, _ -> false);
+  private final ThreadTimes times =
+      new ThreadTimes(System::nanoTime, thread -> thread.startsWith("shard-"));
   private final VirtualFleet fleet;
   private final Programs programs;
+  private final int links;
+  private long liveSeals;
+  private long backfillSeals;
+  private long amendments;
 
-  private FleetCosts(Path northgate, int depots) throws IOException {
-    Profile profile = Profile.of(1, depots, FACTS_PER_HOUR);
-    fleet = new VirtualFleet(world, northgate, profile, SHARDS, times::timed);
+  private FleetCosts(Path northgate, int depots, int shards) throws IOException {
+    Profile profile = Profile.of(1, depots, FACTS_PER_DEPOT_AND_HOUR * depots);
+    fleet = new VirtualFleet(world, northgate, profile, shards, times::timed);
     programs = new Programs(Profile.of(1, depots, 40_000_000L * depots / 600));
+    links = depots * shards;
+    world.network().tap(this::count);
   }
 
   public static void main(String[] arguments) throws IOException {
-    new FleetCosts(Path.of(arguments[0]), Integer.parseInt(arguments[1]))
+    new FleetCosts(
+            Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]))
         .play(Integer.parseInt(arguments[2]));
   }
 
   private void play(int count) {
     world.run(5_000);
-    while (fleet.closed() < HISTORY_MILLIS) {
-      fleet.closeAfter(HOUR / 2);
+    for (int close = 0; close < OLD_CLOSES; close++) {
+      fleet.closeAfter(MILLIS_PER_OLD_CLOSE);
     }
-    Runnable release = world.network().lose(FleetCosts::isBackfillData);
     measure(
         "deploying",
         Math.ceilDiv(count, DEPLOYS_PER_SECOND),
-        _ -> IntStream.range(0, Math.min(count, DEPLOYS_PER_SECOND)).forEach(_ -> deploy()));
-    measure("settling", 6, _ -> {});
-    measure("behind", 12, _ -> {});
-    measure("behind, replacing", 12, this::replace);
-    release.run();
-    measure("catching up", 30, _ -> {});
-    measure("live", 12, _ -> {});
-    measure("live, replacing", 12, this::replace);
+        _ -> deploy(Math.min(count, DEPLOYS_PER_SECOND)));
+    measure("catching up", 15, _ -> {});
+    var progress = new ProgressWaits(fleet, fleet.catalog.fleet().programs().values());
+    System.out.printf("%d programs are behind%n", progress.behind(fleet.closed() - 2_000).size());
+    progress.waits.reset();
+    measure("live", 8, _ -> {});
+    printWaits(progress);
+    measure("live, replacing", 18, this::replace);
+    printWaits(progress);
+  }
+
+  private static void printWaits(ProgressWaits progress) {
+    System.out.printf(
+        "from the last depot's close to progress: p50 %d ms, p99 %d ms%n",
+        progress.waits.getValueAtPercentile(50), progress.waits.getValueAtPercentile(99));
+    progress.waits.reset();
   }
 
   private void measure(String phase, int seconds, IntConsumer eachSecond) {
     int depots = fleet.catalog.fleet().sites().size();
     times.clear();
+    liveSeals = 0;
+    backfillSeals = 0;
+    amendments = 0;
     long bytes = world.network().bytes();
     for (int second = 0; second < seconds; second++) {
       eachSecond.accept(second);
       fleet.closeAfter(1_000);
     }
+    double linkSeconds = (double) links * seconds;
     System.out.printf(
-        "%tT %-18s a second: a twin %7.1f ms, a depot's feed %6.2f ms, %6d bytes for each depot%n",
-        System.currentTimeMillis(),
+        "%-16s a second: a twin %5.1f ms, a depot's feed %5.2f ms; between the two %5.2f live seals,"
+            + " %5.2f of backfills, %4.2f amendments, %5.0f bytes%n",
         phase,
         times.millisOf("shard-0-normal") / seconds,
         times.millisOf("feed-normal") / seconds / depots,
-        (world.network().bytes() - bytes) / seconds / depots);
+        liveSeals / linkSeconds,
+        backfillSeals / linkSeconds,
+        amendments / linkSeconds,
+        (world.network().bytes() - bytes) / linkSeconds);
   }
 
   /** Ten programs a minute. */
@@ -86,21 +108,30 @@ public final class FleetCosts {
     if (second % 6 == 0) {
       long oldest = fleet.catalog.fleet().programs().firstEntry().getValue().origin();
       fleet.catalog.apply(new Change.RemoveProgram(oldest));
-      world.after(300, this::deploy);
+      world.after(300, () -> deploy(1));
     }
   }
 
-  private void deploy() {
-    var program = programs.next();
-    fleet.catalog.apply(
-        fleet.planned(
-            new Source(program.name(), program.source()), fleet.closed(), LocalWork.AT_DEPOTS));
+  private void deploy(int count) {
+    List<Source> sources =
+        Stream.generate(programs::next)
+            .limit(count)
+            .map(program -> new Source(program.name(), program.source()))
+            .toList();
+    var _ = fleet.deploy(sources, fleet.closed());
   }
 
-  private static boolean isBackfillData(Envelope message) {
+  private void count(Envelope message) {
     var in = new In(message.body());
-    return message.topic() == Topic.FLOW
-        && Route.read(in).isBackfill()
-        && Forward.read(in) instanceof Forward.Data;
+    if (message.topic() == Topic.FLOW) {
+      Route route = Route.read(in);
+      if (route.from() == Route.DEPOT && Forward.read(in) instanceof Forward.Seal) {
+        liveSeals += route.isBackfill() ? 0 : 1;
+        backfillSeals += route.isBackfill() ? 1 : 0;
+      }
+    } else if (message.topic() == Topic.FLOW_REPLY) {
+      var _ = Route.read(in);
+      amendments += Reply.read(in) instanceof Reply.Amend ? 1 : 0;
+    }
   }
 }
