@@ -34,14 +34,14 @@ final class Meter {
     this.atDepot = atDepot;
   }
 
-  void sent(Envelope envelope, int frameBytes) {
+  synchronized void sent(Envelope envelope, int frameBytes) {
     messages++;
     bytes += frameBytes;
     seals += LinkText.isSeal(envelope.topic(), envelope.body()) ? 1 : 0;
     bytesOffSite += atDepot && envelope.topic() != Topic.PAIR ? frameBytes : 0;
   }
 
-  Future<JsonNode> read() {
+  synchronized Future<JsonNode> read() {
     ObjectNode json =
         Json.object()
             .put("started", started)

@@ -42,10 +42,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node on real sockets and a real disk. Its sockets, HTTP and state machines share a thread.
+ * One node on real sockets and a real disk. Its HTTP and its state machines share its first thread.
+ * A tally node has further ones for the sockets of its peers, since every depot seals at one
+ * instant.
  */
 final class NodeServer {
   private static final double UNSENT_SHARE_OF_HEAP = 0.25;
@@ -55,6 +58,8 @@ final class NodeServer {
 
   /** The systemd units do not restart a node that exits with this. */
   private static final int REMOVED_STATUS = 78;
+
+  private static final int NODES_PER_SOCKET_LOOP = 500;
 
   private final FleetDir dir;
   private final Endpoint self;
@@ -67,12 +72,12 @@ final class NodeServer {
   private final Access access;
   private final Optional<Tls> tls;
   private final BlindingKeys blindingKeys;
-  private final Loop loop = new Loop(Loop.threads(1));
+  private final Loop loop;
   private final RecentCloses closes = new RecentCloses();
   private final Meter meter;
   private final Path keyFile;
   private final Moves moves;
-  private final Switchboard board;
+  private final List<Switchboard> boards;
   private final Transport transport;
   private Optional<Supervisor<Depot>> depotSupervisor = Optional.empty();
   private Optional<Routes> served = Optional.empty();
@@ -93,13 +98,29 @@ final class NodeServer {
     config.processes().forEach(process -> addresses.put(process.name(), process.peer()));
     var credentials = new Credentials(name, config.secret(), tls);
     keyFile = new Keys(dir).fileOf(self.host(), name);
-    board =
-        new Switchboard(
-            loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
+    int socketLoops =
+        self.depot().isPresent()
+            ? 0
+            : Math.min(
+                Runtime.getRuntime().availableProcessors() / 2,
+                Math.ceilDiv(config.nodes().size(), NODES_PER_SOCKET_LOOP));
+    loop = new Loop(Loop.threads(1 + socketLoops));
+    Stream<Loop> loops =
+        socketLoops == 0
+            ? Stream.of(loop)
+            : Stream.generate(loop::vertx).limit(socketLoops).map(Loop::new);
+    Budget unsent = Budget.ofHeap(UNSENT_SHARE_OF_HEAP);
+    boards =
+        loops
+            .map(own -> new Switchboard(own, credentials, unsent, Switchboard.TICK_MILLIS))
+            .toList();
     moves = MoveFiles.open(dir, self, data, this::isTallyOrOfThisSite);
-    board.heed(moves);
+    for (Switchboard board : boards) {
+      board.heed(moves);
+    }
     meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
-    transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
+    transport =
+        new Transport(loop, boards, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }
 
   /** A node that has come to this host since has brought a newer configuration. */
@@ -187,7 +208,8 @@ final class NodeServer {
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
 
     Api.addRecentCloses(routes, supervisor, access, closes::json);
-    board.heed(() -> membership(supervisor));
+    boards.forEach(board -> board.heed(() -> membership(supervisor)));
+    transport.intercept(supervisor::intercepts);
     transport.watchHangUps(supervisor::hungUp);
     moves.whenSuperseded(
         () ->
@@ -204,11 +226,15 @@ final class NodeServer {
                     keyFile,
                     self.name(),
                     own,
-                    newer -> Future.all(board.renew(newer), routes.renew(newer)))
+                    newer -> Future.all(renewForPeers(newer), routes.renew(newer)))
                 .start());
     loop.execute(
         () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
+  }
+
+  private Future<?> renewForPeers(Tls newer) {
+    return Future.all(boards.stream().map(board -> board.renew(newer)).toList());
   }
 
   private List<String> otherTallies() {

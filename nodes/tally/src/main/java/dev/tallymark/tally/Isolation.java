@@ -31,7 +31,10 @@ final class Isolation {
   private final String self;
   private final Map<Integer, Long> shardHeardAt = new TreeMap<>();
   private final Map<Miss, Long> toldAt = new HashMap<>();
-  private long otherHeardAt;
+
+  /** Any thread that reads a socket may write it. */
+  private volatile long otherHeardAt;
+
   private boolean running;
 
   Isolation(Clock clock, String self) {

@@ -213,6 +213,7 @@ public final class TallyNode implements Tally {
     plans.replanWhereNeeded(catalog.current());
     askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
+    machine.network().intercept(Topic.FLOW, this::takeIfFromDepot);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);
     host.network().listen(Topic.SAVED, this::receiveSaved);
     host.network().listen(Topic.DISCLOSURE, this::receiveDisclosed);
@@ -553,6 +554,16 @@ public final class TallyNode implements Tally {
 
   private Planned planOf(Deployment program) {
     return plans.of(program);
+  }
+
+  /** On any thread. A twin hears only the nodes that its roster has for a depot. */
+  private boolean takeIfFromDepot(String from, byte[] body) {
+    Route route = Route.read(new In(body));
+    boolean isFromDepot = route.from() == Route.DEPOT && route.to() != Route.ANSWERS;
+    if (isFromDepot) {
+      receiveForward(from, body);
+    }
+    return isFromDepot;
   }
 
   private void receiveForward(String from, byte[] body) {

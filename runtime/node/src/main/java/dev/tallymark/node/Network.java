@@ -15,11 +15,24 @@ public interface Network {
     void receive(String from, byte[] body);
   }
 
+  /** Takes some messages of a topic before its listener. It must be safe on any thread. */
+  @FunctionalInterface
+  interface Interceptor {
+    /** False leaves the message to the listener. */
+    boolean take(String from, byte[] body);
+  }
+
   /** Never blocks, and never calls a listener before it returns. A node may send to itself. */
   void send(String to, Topic topic, byte[] body);
 
   /** One listener for each topic. A message that it finds malformed is dropped. */
   void listen(Topic topic, Listener listener);
+
+  /**
+   * Lets messages for a further thread go there from the one that reads them, so they do not wait
+   * for the node's first. The listener must be able to take them too.
+   */
+  default void intercept(Topic topic, Interceptor interceptor) {}
 
   /**
    * Tells of each node whose connection has closed, as it does when its process ends. It is a hint:

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The newest version of the catalog that this process has seen, which callers' tokens are checked
  * against. It outlasts the state machines, so a failing disk does not bring an older one back. All
- * of it runs on the node's loop.
+ * but {@link #fleet} runs on the node's loop.
  */
 public final class CatalogWatch {
   /**
@@ -29,9 +29,9 @@ public final class CatalogWatch {
   private final List<Runnable> awaitingStart = new ArrayList<>();
   private final List<Consumer<Boolean>> awaitingRead = new ArrayList<>();
   private Supervisor.@Nullable Running<?> running;
-  private @Nullable Fleet newest;
+  private volatile @Nullable Fleet newest;
   private Runnable onRemoval = () -> {};
-  private boolean confirmed;
+  private volatile boolean confirmed;
   private boolean starting;
   private boolean reading;
 

@@ -14,7 +14,7 @@ public final class Life {
   private final Consumer<Disk.Failure> diskFailed;
   private final Consumer<Throwable> halt;
   private final Set<Runnable> mourners = new LinkedHashSet<>();
-  private boolean ended;
+  private volatile boolean ended;
 
   Life(Consumer<Disk.Failure> diskFailed, Consumer<Throwable> halt) {
     this.diskFailed = diskFailed;

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,7 @@ final class Mailbox implements Network {
   private final Life life;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private final List<Consumer<String>> hangUpWatchers = new ArrayList<>();
+  private final Map<Topic, Interceptor> interceptors = new ConcurrentHashMap<>();
   private long malformed;
 
   Mailbox(Supervisor.Sender sender, Life life) {
@@ -28,14 +31,22 @@ final class Mailbox implements Network {
     this.life = life;
   }
 
+  /** From any thread. */
   @Override
   public void send(String to, Topic topic, byte[] body) {
-    sender.send(to, topic, body);
+    if (!life.ended()) {
+      sender.send(to, topic, body);
+    }
   }
 
   @Override
   public void listen(Topic topic, Listener listener) {
     Invariant.check(listeners.put(topic, listener) == null, "a topic has one listener");
+  }
+
+  @Override
+  public void intercept(Topic topic, Interceptor interceptor) {
+    interceptors.put(topic, interceptor);
   }
 
   @Override
@@ -45,6 +56,18 @@ final class Mailbox implements Network {
 
   void hungUp(String node) {
     life.enter(() -> hangUpWatchers.forEach(watcher -> watcher.accept(node)));
+  }
+
+  /** On any thread. False if the envelope is yet to be {@linkplain #deliver delivered}. */
+  boolean intercepts(Envelope envelope, Predicate<Envelope> isAdmitted) {
+    try {
+      return !life.ended()
+          && interceptors.get(envelope.topic()) instanceof Interceptor interceptor
+          && isAdmitted.test(envelope)
+          && interceptor.take(envelope.from(), envelope.body());
+    } catch (In.Malformed _) {
+      return false; // the listener will find that too, and it is logged then
+    }
   }
 
   void deliver(Envelope envelope) {

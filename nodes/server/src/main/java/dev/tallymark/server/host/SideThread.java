@@ -16,7 +16,7 @@ final class SideThread implements Clock, Network, Executor {
   private final Clock clock;
   private final Network network;
 
-  /** The clock and the network are those of the node's first thread, which has the sockets. */
+  /** The clock and the network are those of the node's first thread. Any thread may use both. */
   SideThread(String purpose, Lane lane, Clock clock, Network network) {
     this.clock = clock;
     this.network = network;
@@ -60,7 +60,7 @@ final class SideThread implements Clock, Network, Executor {
 
   @Override
   public void send(String to, Topic topic, byte[] body) {
-    clock.after(0, () -> network.send(to, topic, body));
+    network.send(to, topic, body);
   }
 
   @Override

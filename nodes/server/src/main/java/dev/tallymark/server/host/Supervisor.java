@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * as if the process had crashed. So recovery has one path, and it is the one that is simulated.
  */
 public final class Supervisor<R> {
+  /** It is called on any thread. */
   @FunctionalInterface
   public interface Sender {
     void send(String to, Topic topic, byte[] body);
@@ -73,11 +74,11 @@ public final class Supervisor<R> {
   /** Touched on the disk's thread only. */
   private final Condemnation condemnation;
 
-  private @Nullable Running<R> running;
-  private @Nullable Mailbox mailbox;
+  private volatile @Nullable Running<R> running;
+  private volatile @Nullable Mailbox mailbox;
   private @Nullable Snapshots snapshots;
   private boolean checked;
-  private @Nullable String retired;
+  private volatile @Nullable String retired;
   private String whyNot = "it is opening its disk";
   private long retryMillis = FIRST_RETRY_MILLIS;
   private long failedAtNanos = System.nanoTime();
@@ -161,9 +162,13 @@ public final class Supervisor<R> {
     return retired == null ? whyNot : retired;
   }
 
-  /** Drops the state machines for good. On the loop, or before the start. */
+  /** Drops the state machines for good. From any thread. */
   public void retire(String reason) {
     retired = reason;
+    loop.enter(() -> fail(reason));
+  }
+
+  private void fail(String reason) {
     running()
         .ifPresent(
             it ->
@@ -183,6 +188,13 @@ public final class Supervisor<R> {
     if (mailbox != null) {
       mailbox.hungUp(node);
     }
+  }
+
+  /** On any thread. False if the envelope is yet to be {@linkplain #deliver delivered}. */
+  public boolean intercepts(Envelope envelope) {
+    return mailbox instanceof Mailbox current
+        && running instanceof Running<R> it
+        && current.intercepts(envelope, it::admits);
   }
 
   public void deliver(Envelope envelope) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An idle connection costs nothing. Whoever has been sent something and has nothing to say
  * answers with an empty frame, so only a dead or stalled peer leaves a sender without any reply.
+ *
+ * <p>Any thread may send. Its lock guards what is unsent and who owes a reply, and all else is its
+ * loop's.
  */
 public final class Connection {
   public interface Listener {
@@ -57,7 +60,7 @@ public final class Connection {
   private final Listener listener;
   private final byte[] hello;
   private final Frames frames = new Frames(MAX_GREETING_BYTES, this::frame);
-  private State state = State.AWAITING_HELLO;
+  private volatile State state = State.AWAITING_HELLO;
   private byte[] theirHello = {};
   private long peerMovedAt = Moves.NEVER;
   private String peer = "";
@@ -89,8 +92,8 @@ public final class Connection {
     return board.loop();
   }
 
-  /** On its loop. False if the frame was dropped. */
-  public boolean send(byte[] frame) {
+  /** False if the frame was dropped. */
+  public synchronized boolean send(byte[] frame) {
     boolean room =
         unsentBytes < OWN_UNSENT_BYTES
             || (unsentBytes < MAX_UNSENT_BYTES && board.unsent().hasRoomFor(frame.length));
@@ -112,11 +115,25 @@ public final class Connection {
 
   /** Ticks are counted instead of time, so that a process that was paused blames nobody. */
   void tick() {
-    if (isRevoked() || (awaitsReply && ++silentTicks > SILENT_TICKS)) {
+    if (isRevoked() || isSuperseded() || hasFallenSilent()) {
       close();
-    } else if (owesReply && ++owedTicks > OWED_TICKS && state == State.OPEN && unsentBytes == 0) {
+    } else {
+      replyIfOwed();
+    }
+  }
+
+  private synchronized boolean hasFallenSilent() {
+    return awaitsReply && ++silentTicks > SILENT_TICKS;
+  }
+
+  private synchronized void replyIfOwed() {
+    if (owesReply && ++owedTicks > OWED_TICKS && state == State.OPEN && unsentBytes == 0) {
       gather(new byte[0]);
     }
+  }
+
+  private synchronized void oweReply() {
+    owesReply = true;
   }
 
   private boolean isRevoked() {
@@ -124,7 +141,7 @@ public final class Connection {
   }
 
   // All that one turn of the loop sends leaves in one write.
-  private void gather(byte[] frame) {
+  private synchronized void gather(byte[] frame) {
     int bytes = Frames.HEADER_BYTES + frame.length;
     if (gathered == null) {
       gathered = Buffer.buffer(bytes);
@@ -138,16 +155,20 @@ public final class Connection {
   }
 
   private void flush() {
+    Buffer out = takeGathered();
+    int bytes = out.length();
+    socket.write(out).onComplete(_ -> written(bytes));
+  }
+
+  private synchronized Buffer takeGathered() {
     Buffer out = requireNonNull(gathered);
     gathered = null;
-    int bytes = out.length();
-    socket
-        .write(out)
-        .onComplete(
-            _ -> {
-              unsentBytes -= bytes;
-              board.unsent().release(bytes);
-            });
+    return out;
+  }
+
+  private synchronized void written(int bytes) {
+    unsentBytes -= bytes;
+    board.unsent().release(bytes);
   }
 
   private void read(Buffer chunk) {
@@ -158,10 +179,12 @@ public final class Connection {
     if (!frames.accept(chunk)) {
       close();
     }
-    owesReply |= frames.midFrame();
+    if (frames.midFrame()) {
+      oweReply();
+    }
   }
 
-  private void heard() {
+  private synchronized void heard() {
     awaitsReply = false;
     silentTicks = 0;
   }
@@ -172,7 +195,7 @@ public final class Connection {
       case AWAITING_PROOF -> check(frame);
       case OPEN -> {
         if (frame.length > 0) {
-          owesReply = true;
+          oweReply();
           listener.received(this, frame);
         }
       }
@@ -232,7 +255,8 @@ public final class Connection {
   }
 
   boolean isSuperseded() {
-    return state == State.OPEN && board.moves().isSuperseded(peer, peerMovedAt);
+    return (state == State.OPEN || state == State.CLOSED)
+        && board.moves().isSuperseded(peer, peerMovedAt);
   }
 
   private void check(byte[] proof) {

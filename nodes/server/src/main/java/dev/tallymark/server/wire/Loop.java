@@ -3,6 +3,7 @@ package dev.tallymark.server.wire;
 import dev.tallymark.node.Clock;
 import dev.tallymark.server.Halt;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -67,6 +68,19 @@ public final class Loop implements Executor {
     context.runOnContext(_ -> task.run());
   }
 
+  /** Runs the task at once if this is the calling thread's loop, and otherwise soon. */
+  public void enter(Runnable task) {
+    if (isCurrent()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+
+  boolean isCurrent() {
+    return context.nettyEventLoop().inEventLoop();
+  }
+
   /**
    * From any thread. Even with no delay the sockets are read first, which {@link #execute} does not
    * promise: a task that queues itself again that way would keep them waiting.
@@ -84,14 +98,17 @@ public final class Loop implements Executor {
     return () -> scheduled.cancel(false);
   }
 
+  /** Begins an operation on this loop, from any thread. */
+  public <T> Future<T> call(Supplier<Future<T>> operation) {
+    Promise<T> result = Promise.promise();
+    execute(() -> Future.succeededFuture().compose(_ -> operation.get()).onComplete(result));
+    return result.future();
+  }
+
   /** Starts a server on this loop and waits until it listens, from another thread. */
   public <T> T listen(Address address, Supplier<Future<T>> start) throws IOException {
     var result = new CompletableFuture<T>();
-    execute(
-        () ->
-            Future.succeededFuture()
-                .compose(_ -> start.get())
-                .onComplete(result::complete, result::completeExceptionally));
+    call(start).onComplete(result::complete, result::completeExceptionally);
     try {
       return result.get();
     } catch (ExecutionException | InterruptedException e) {

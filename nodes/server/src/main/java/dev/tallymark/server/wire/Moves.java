@@ -58,7 +58,7 @@ public final class Moves {
   }
 
   /** Runs the task when this node learns that it is the old one, or at once if it knows. */
-  public void whenSuperseded(Runnable task) {
+  public synchronized void whenSuperseded(Runnable task) {
     onSuperseded = task;
     if (isSuperseded(name, own)) {
       task.run();
@@ -74,7 +74,7 @@ public final class Moves {
     return own;
   }
 
-  long latestOf(String node) {
+  synchronized long latestOf(String node) {
     return known.getOrDefault(node, NEVER);
   }
 
@@ -83,14 +83,14 @@ public final class Moves {
   }
 
   /** Whether to talk with a peer that has proved its greeting. */
-  boolean admits(String peer, long movedAt) {
+  synchronized boolean admits(String peer, long movedAt) {
     return !isSuperseded(name, own)
         && !isSuperseded(peer, movedAt)
         && (movedAt == latestOf(peer) || (!peer.equals(name) && save(peer, movedAt)));
   }
 
   /** A peer has refused this node, since it knows of a later machine with its name. */
-  void refusedBy(String peer, long movedAt) {
+  synchronized void refusedBy(String peer, long movedAt) {
     if (mayRetireThisNode.test(peer) && movedAt > latestOf(name)) {
       LOG.error("{} says that {} has been moved to another machine", peer, name);
       save(name, movedAt);

@@ -12,22 +12,26 @@ final class Route {
   private static final int LAST_RETRY_MILLIS = 400;
   private static final int MAX_HELD_BYTES = 4 << 20;
 
+  private final Loop home;
   private final Switchboard board;
   private final String peer;
   private final Supplier<Optional<Address>> address;
   private final Connection.Listener listener;
   private final List<byte[]> held = new ArrayList<>();
   private long heldBytes;
-  private @Nullable Connection current;
+  private volatile @Nullable Connection current;
   private boolean calling;
   private boolean standing;
   private int retryMillis = FIRST_RETRY_MILLIS;
 
+  /** It lives on the loop {@code home}, and makes its calls on that of the board. */
   Route(
+      Loop home,
       Switchboard board,
       String peer,
       Supplier<Optional<Address>> address,
       Connection.Listener listener) {
+    this.home = home;
     this.board = board;
     this.peer = peer;
     this.address = address;
@@ -40,7 +44,16 @@ final class Route {
     callIfNeeded();
   }
 
+  /** From any thread. */
   void send(byte[] frame) {
+    if (current instanceof Connection open) {
+      open.send(frame);
+    } else {
+      home.enter(() -> sendOrHold(frame));
+    }
+  }
+
+  private void sendOrHold(byte[] frame) {
     if (current != null) {
       current.send(frame);
       return;
@@ -85,20 +98,19 @@ final class Route {
     calling = true;
     address
         .get()
-        .ifPresentOrElse(known -> board.dial(known, new Call(), this::failed), this::failed);
+        .ifPresentOrElse(
+            known -> board.dial(known, new Call(), () -> home.enter(this::failed)), this::failed);
   }
 
   // What was held is dropped: every protocol repeats what still matters.
   private void failed() {
     takeHeld();
-    board
-        .loop()
-        .after(
-            retryMillis,
-            () -> {
-              calling = false;
-              callIfNeeded();
-            });
+    home.after(
+        retryMillis,
+        () -> {
+          calling = false;
+          callIfNeeded();
+        });
     retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
   }
 
@@ -112,8 +124,11 @@ final class Route {
         return;
       }
       answered = true;
-      calling = false;
-      listener.opened(connection);
+      home.enter(
+          () -> {
+            calling = false;
+            listener.opened(connection);
+          });
     }
 
     @Override
@@ -126,7 +141,7 @@ final class Route {
       if (answered) {
         listener.closed(connection);
       } else {
-        failed();
+        home.enter(Route.this::failed);
       }
     }
   }

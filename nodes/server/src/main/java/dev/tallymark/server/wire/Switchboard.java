@@ -104,13 +104,15 @@ public final class Switchboard {
     return Future.all(updates);
   }
 
-  /** Vert.x looks names up without blocking. */
+  /** From any thread. Vert.x looks names up without blocking. */
   void dial(Address address, Connection.Listener listener, Runnable unreachable) {
-    client
-        .connect(address.port(), address.host())
-        .onComplete(
-            socket -> connections.add(new Connection(this, socket, true, listener)),
-            _ -> unreachable.run());
+    loop.enter(
+        () ->
+            client
+                .connect(address.port(), address.host())
+                .onComplete(
+                    socket -> connections.add(new Connection(this, socket, true, listener)),
+                    _ -> unreachable.run()));
   }
 
   /** A connection that was accepted has proved whose it is, so strangers cannot push it out. */

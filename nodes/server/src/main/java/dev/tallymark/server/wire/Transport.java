@@ -4,49 +4,81 @@ import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.server.Budget;
 import io.vertx.core.Future;
-import io.vertx.core.net.NetServer;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 
-/** Carries a node's envelopes over TCP: straight to each peer, or all by way of the proxy. */
+/**
+ * Carries a node's envelopes over TCP: straight to each peer, or all by way of the proxy. Its
+ * sockets may be spread over further loops than its home, where it delivers.
+ */
 public final class Transport {
   /** The name that the fault proxy proves. No node has it. */
   public static final String PROXY = "proxy";
 
-  private final Switchboard board;
+  private static final double UNDELIVERED_SHARE_OF_HEAP = 0.1;
+
+  private final Loop home;
+  private final List<Switchboard> boards;
   private final String name;
   private final Function<String, Optional<Address>> addresses;
   private final boolean proxied;
-  private final Map<String, Route> routes = new HashMap<>();
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
   private final Connection.Listener listener = new Arrivals();
   private final ObjIntConsumer<Envelope> meter;
+  private final Budget undelivered = Budget.ofHeap(UNDELIVERED_SHARE_OF_HEAP);
+  private volatile Predicate<Envelope> interceptor = _ -> false;
   private Consumer<Envelope> receiver = _ -> {};
   private Consumer<String> hangUps = _ -> {};
 
-  /** There is a proxy if {@link #PROXY} has an address. The meter is told of each frame sent. */
+  /** With all its sockets on its home loop. */
   public Transport(
       Switchboard board,
       Function<String, Optional<Address>> addresses,
       ObjIntConsumer<Envelope> meter) {
+    this(board.loop(), List.of(board), addresses, meter);
+  }
+
+  /**
+   * There is a proxy if {@link #PROXY} has an address. The meter is told of each frame sent, on the
+   * sender's thread.
+   */
+  public Transport(
+      Loop home,
+      List<Switchboard> boards,
+      Function<String, Optional<Address>> addresses,
+      ObjIntConsumer<Envelope> meter) {
+    this.home = home;
     this.meter = meter;
-    this.board = board;
+    this.boards = boards;
     this.addresses = addresses;
-    name = board.credentials().name();
+    name = boards.getFirst().credentials().name();
     proxied = addresses.apply(PROXY).isPresent();
   }
 
-  /** On its loop, like all that follows. */
-  public Future<NetServer> start(Address address, Consumer<Envelope> receiver) {
+  /** On its home loop, like all that follows but {@link #send}. */
+  public Future<?> start(Address address, Consumer<Envelope> receiver) {
     this.receiver = receiver;
     if (proxied) {
       route(PROXY).keepOpen();
     }
-    return board.listen(address, listener);
+    Future<?> listening = Future.succeededFuture();
+    for (Switchboard board : boards) {
+      listening = listening.compose(_ -> board.loop().call(() -> board.listen(address, listener)));
+    }
+    return listening;
+  }
+
+  /** Offers it each envelope on the loop that has read it. One that it takes is not delivered. */
+  public void intercept(Predicate<Envelope> taker) {
+    interceptor = taker;
   }
 
   /** The watcher is told of each peer whose connection in use has closed. */
@@ -54,11 +86,12 @@ public final class Transport {
     hangUps = watcher;
   }
 
+  /** From any thread. */
   public void send(String to, Topic topic, byte[] body) {
     Invariant.check(body.length <= Network.MAX_BODY_BYTES, "a message fits a frame");
     var envelope = new Envelope(name, to, topic, body);
     if (to.equals(name)) {
-      board.loop().after(0, () -> receiver.accept(envelope));
+      home.after(0, () -> receiver.accept(envelope));
     } else {
       byte[] frame = envelope.encode();
       meter.accept(envelope, Frames.HEADER_BYTES + frame.length);
@@ -72,14 +105,18 @@ public final class Transport {
   }
 
   private Route route(String peer) {
-    return routes.computeIfAbsent(
-        peer, _ -> new Route(board, peer, () -> addresses.apply(peer), listener));
+    return routes.computeIfAbsent(peer, this::newRoute);
+  }
+
+  private Route newRoute(String peer) {
+    Switchboard board = boards.get(Math.floorMod(peer.hashCode(), boards.size()));
+    return new Route(home, board, peer, () -> addresses.apply(peer), listener);
   }
 
   private final class Arrivals implements Connection.Listener {
     @Override
     public void opened(Connection connection) {
-      route(connection.peer()).adopt(connection);
+      home.enter(() -> route(connection.peer()).adopt(connection));
     }
 
     @Override
@@ -87,15 +124,35 @@ public final class Transport {
       Envelope.decode(frame)
           .filter(envelope -> envelope.to().equals(name))
           .filter(envelope -> connection.peer().equals(proxied ? PROXY : envelope.from()))
-          .ifPresent(receiver);
+          .ifPresent(envelope -> pass(connection, envelope, frame.length));
+    }
+
+    private void pass(Connection connection, Envelope envelope, int bytes) {
+      if (home.isCurrent()) {
+        receiver.accept(envelope);
+      } else if (!connection.isSuperseded()
+          && !interceptor.test(envelope)
+          && undelivered.hasRoomFor(0)) {
+        undelivered.take(bytes);
+        home.execute(
+            () -> {
+              undelivered.release(bytes);
+              // Nothing of a node's old machine is heard after anything of its new one.
+              if (!connection.isSuperseded()) {
+                receiver.accept(envelope);
+              }
+            });
+      }
     }
 
     @Override
     public void closed(Connection connection) {
-      Route route = routes.get(connection.peer());
-      if (route != null && route.lose(connection)) {
-        hangUps.accept(connection.peer());
-      }
+      home.enter(
+          () -> {
+            if (routes.get(connection.peer()) instanceof Route route && route.lose(connection)) {
+              hangUps.accept(connection.peer());
+            }
+          });
     }
   }
 }

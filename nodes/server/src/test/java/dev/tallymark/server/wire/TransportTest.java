@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,56 @@ class TransportTest {
     Address address = addresses.containsKey(name) ? addresses.get(name) : Waits.freeAddress();
     addresses.put(name, address);
     return new Peer(name, secret, address);
+  }
+
+  @Test
+  void withLoopsOfTheirOwnSocketsAreReadAndWrittenWhileTheHomeLoopIsBusy() throws Exception {
+    Peer depot = listed("depot", "secret");
+    Address address = Waits.freeAddress();
+    addresses.put("tally", address);
+    var home = new Loop(Loop.threads(3));
+    var credentials = new Credentials("tally", "secret", Optional.empty());
+    List<Switchboard> boards =
+        Stream.generate(
+                () ->
+                    new Switchboard(
+                        new Loop(home.vertx()), credentials, new Budget(1 << 20), TICK_MILLIS))
+            .limit(2)
+            .toList();
+    var tally = new Transport(home, boards, _ -> Optional.empty(), (_, _) -> {});
+    var delivered = new LinkedBlockingQueue<Envelope>();
+    var intercepted = new LinkedBlockingQueue<Envelope>();
+    tally.intercept(envelope -> envelope.body().length == 2 && intercepted.add(envelope));
+    var freed = new CompletableFuture<Boolean>();
+    try {
+      home.listen(
+          address,
+          () ->
+              tally.start(
+                  address,
+                  envelope -> {
+                    delivered.add(envelope);
+                    var _ = freed.join();
+                  }));
+      until(
+          () -> {
+            depot.send("tally", new byte[1]);
+            return !delivered.isEmpty();
+          });
+
+      depot.send("tally", new byte[3]);
+      depot.send("tally", new byte[2]);
+      tally.send("depot", Topic.FLOW_REPLY, new byte[1]);
+      until(() -> !intercepted.isEmpty() && !depot.inbox.isEmpty());
+      assertThat(delivered).hasSize(1);
+
+      freed.complete(true);
+      until(() -> delivered.stream().anyMatch(envelope -> envelope.body().length == 3));
+      assertThat(delivered).noneMatch(envelope -> envelope.body().length == 2);
+    } finally {
+      freed.complete(true);
+      home.vertx().close().await();
+    }
   }
 
   @AfterEach
