@@ -58,6 +58,8 @@ public final class Catalogs {
                     forks.heard(from, have);
                   }
                 }
+                case Message.Notice(long version) when !copy.isTally(from) ->
+                    herald.hurry(from, version);
                 case Message.Request request
                     when !isPlausible(request, host, genesis, copy.fleet()) -> {}
                 case Message.Request request when voter != null -> voter.serve(from, request);

@@ -45,6 +45,7 @@ final class Follower implements Catalog {
   private Membership membership;
   private int likelyLeader;
   private int polled;
+  private long expected;
   private boolean syncDue;
   private Supplier<Optional<String>> voterTrouble = Optional::empty;
 
@@ -124,6 +125,24 @@ final class Follower implements Catalog {
   @Override
   public void refresh(Consumer<Boolean> done) {
     ask(Optional.empty(), READ_MILLIS, outcome -> done.accept(outcome != Outcome.UNKNOWN));
+  }
+
+  @Override
+  public void expect(long version) {
+    if (version > Math.max(expected, copy.version())) {
+      expected = version;
+      askForNews(version, 0);
+    }
+  }
+
+  /** Asks the heralds in the order of their turns. */
+  private void askForNews(long version, int turn) {
+    if (version == expected && version > copy.version() && turn < tallies.size()) {
+      send(
+          tallies.get(Math.floorMod((long) host.name().hashCode() + turn, tallies.size())),
+          new Message.Notice(version));
+      host.clock().after(RESEND_MILLIS, () -> askForNews(version, turn + 1));
+    }
   }
 
   @Override

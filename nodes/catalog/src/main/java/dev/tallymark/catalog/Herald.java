@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * Brings every node up to this tally node's version, and is silent once they are. Each node has one
  * herald that sends it news at once. The others ask a little later, each in turn, whether that
  * worked.
+ *
+ * <p>Most programs need nothing new of a depot. So a large fleet's depots hear only now and then of
+ * programs that keep coming and going, unless they ask because a twin has named one.
  */
 final class Herald {
   static final long UNHEARD = -1;
@@ -35,6 +38,8 @@ final class Herald {
   /** A burst has ended if no change comes for this long after a rest. */
   private static final long QUIET_MILLIS = 500;
 
+  private static final int NODES_PER_DEFERRED_SECOND = 100;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Nodes with the same need are sent the same message. */
@@ -51,6 +56,12 @@ final class Herald {
     private long rest;
     private long restsUntil = Long.MIN_VALUE;
 
+    /** The newest version that it has asked for. */
+    private long expects = UNHEARD;
+
+    /** When it is to hear of programs, though it has not asked. */
+    private long deferredUntil = NEVER;
+
     Hearer(int turn) {
       this.turn = turn;
     }
@@ -66,7 +77,7 @@ final class Herald {
 
     /** Otherwise it is only asked: it may have the news from elsewhere, or be down. */
     boolean isSentNews() {
-      return has != UNHEARD && unanswered == 0 && (turn == 0 || has < offered);
+      return has != UNHEARD && unanswered == 0 && (turn == 0 || has < Math.max(offered, expects));
     }
   }
 
@@ -81,6 +92,10 @@ final class Herald {
   /** The last version that did more than add programs. */
   private long urgentVersion;
 
+  /** The last version that came after a calm, or did more than add or remove programs. */
+  private long versionForAll;
+
+  private long changesGoOnUntil = Long.MIN_VALUE;
   private long lastRound;
   private long nextRound = NEVER;
 
@@ -133,7 +148,17 @@ final class Herald {
       hearer.due = NEVER;
       if (version < copy.version()) {
         roundAt(now());
+      } else {
+        hearer.deferredUntil = NEVER;
       }
+    }
+  }
+
+  /** A depot's node needs this version for its work. */
+  void hurry(String node, long version) {
+    if (audience.get(node) instanceof Hearer hearer) {
+      hearer.expects = Math.max(hearer.expects, version);
+      roundAt(now());
     }
   }
 
@@ -141,6 +166,9 @@ final class Herald {
   private void changed() {
     Fleet fleet = copy.fleet();
     urgentVersion = fleet.onlyAddsProgramsTo(known) ? urgentVersion : fleet.version();
+    boolean isOfPrograms = fleet.onlyAddsProgramsTo(known) || fleet.onlyRemovesProgramsOf(known);
+    versionForAll = isOfPrograms && now() < changesGoOnUntil ? versionForAll : fleet.version();
+    changesGoOnUntil = now() + deferralMillis();
     known = fleet;
     if (fleet.sites() != sitesKnown || !fleet.tallies().equals(talliesKnown)) {
       sitesKnown = fleet.sites();
@@ -206,6 +234,10 @@ final class Herald {
       if (hearer.has >= copy.version()) {
         continue;
       }
+      if (isDeferred(entry.getKey(), hearer, now)) {
+        soonest = Math.min(soonest, hearer.deferredUntil);
+        continue;
+      }
       if (hearer.due == NEVER) {
         hearer.due =
             hearer.has == UNHEARD || hearer.isSentNews() ? now : now + hearer.turn * TURN_MILLIS;
@@ -229,11 +261,29 @@ final class Herald {
                 : new Message.Notice(copy.version()).encode();
         host.network().send(node, Topic.CATALOG, body);
         hearer.offered = copy.version();
+        hearer.deferredUntil = NEVER;
         hearer.due = now + Math.min(TURN_MILLIS * ++hearer.unanswered, MAX_RETRY_MILLIS);
       }
       soonest = Math.min(soonest, hearer.due);
     }
     roundAt(soonest);
+  }
+
+  private boolean isDeferred(String node, Hearer hearer, long now) {
+    if (hearer.has < Math.max(versionForAll, hearer.expects)
+        || hearer.unanswered > 0
+        || copy.isTally(node)) {
+      return false;
+    }
+    if (hearer.deferredUntil == NEVER) {
+      hearer.deferredUntil =
+          now + deferralMillis() * (1 + hearer.turn) + host.clock().millisToMidSecond();
+    }
+    return now < hearer.deferredUntil;
+  }
+
+  private long deferralMillis() {
+    return 1_000L * (audience.size() / NODES_PER_DEFERRED_SECOND);
   }
 
   private Message newsFor(String node, Need need) {

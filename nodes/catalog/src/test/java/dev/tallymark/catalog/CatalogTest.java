@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -221,6 +222,34 @@ class CatalogTest {
     assertThat(sent[0]).isLessThan(25);
     cluster.commit(new Change.RemoveProgram(1));
     assertThat(cluster.agreesWithin(100)).isTrue();
+  }
+
+  @Test
+  void inALargeFleetOnlyADepotThatNeedsThemHearsOfEachOfManyDeploys() {
+    var cluster = new Cluster(6, 3, 300);
+    cluster.commit(add("first"));
+    cluster.world.run(30_000);
+    Machine<Catalog> idle = cluster.depots.get(2);
+    Machine<Catalog> needing = cluster.depots.get(4);
+    int[] sent = {0};
+    cluster.world.network().tap(message -> sent[0] += message.to().equals(idle.name()) ? 1 : 0);
+
+    for (int i = 0; i < 50; i++) {
+      cluster.commit(
+          i % 2 == 0 ? add("p" + i) : new Change.RemoveProgram(cluster.newest().version()));
+      long version = cluster.newest().version();
+      needing.call(catalog -> catalog.expect(version));
+      cluster.world.run(400);
+      assertThat(needing.node().current().version()).isEqualTo(version);
+    }
+
+    assertThat(sent[0]).isLessThan(12);
+    assertThat(cluster.agreesWithin(10_100))
+        .as("a second for each 100 nodes, and one more")
+        .isTrue();
+    cluster.commit(add("last"));
+    cluster.commit(new Change.Retain(OptionalLong.of(86_400_000), OptionalLong.empty()));
+    assertThat(cluster.agreesWithin(150)).as("other changes are not put off").isTrue();
   }
 
   @Test

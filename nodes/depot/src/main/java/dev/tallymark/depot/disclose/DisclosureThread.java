@@ -45,6 +45,7 @@ public final class DisclosureThread {
   private final AtomicLong queuedBytes = new AtomicLong();
   private boolean hasLoggedKey;
   private volatile boolean hasLedger;
+  private volatile long knownVersion;
 
   /** Touched on the other thread only, where it is made before anything else runs. */
   private @Nullable Parts parts;
@@ -59,6 +60,7 @@ public final class DisclosureThread {
     host = node.threads().start("disclosure");
     keyReport = new Alarm(node.clock(), this::reportWrongKey);
     Fleet first = catalog.current();
+    knownVersion = first.version();
     host.clock().after(0, () -> parts = new Parts(first));
     catalog.watch(this::follow);
     node.network().listen(Topic.DISCLOSURE, this::receiveRequests);
@@ -73,6 +75,7 @@ public final class DisclosureThread {
 
   /** Where a flow that has been opened with this order counts what it sends. Any thread may ask. */
   public FlowTraffic trafficOf(Order order) {
+    expect(order.newestProgram());
     return new FlowTraffic(
         order.programs(), order.rows(), flow -> hand(it -> it.traffic.add(flow)));
   }
@@ -87,6 +90,7 @@ public final class DisclosureThread {
   }
 
   private void follow(Fleet fleet) {
+    knownVersion = fleet.version();
     hand(it -> it.follow(fleet));
     if (hasWrongKey()) {
       keyReport.within(0);
@@ -108,7 +112,21 @@ public final class DisclosureThread {
   }
 
   private void receiveRequests(String from, byte[] body) {
-    handMessage(from, body, it -> it.discloser.receive(from, DisclosureRequests.decode(body)));
+    handMessage(
+        from,
+        body,
+        it -> {
+          DisclosureRequests message = DisclosureRequests.decode(body);
+          message.requests().forEach(request -> expect(request.run()));
+          it.discloser.receive(from, message);
+        });
+  }
+
+  /** On any thread. A program's id is the version of the catalog that added it. */
+  private void expect(long program) {
+    if (program > knownVersion) {
+      node.clock().after(0, () -> catalog.expect(program));
+    }
   }
 
   private void receiveFromSite(String from, byte[] body) {

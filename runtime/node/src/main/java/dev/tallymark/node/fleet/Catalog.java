@@ -28,6 +28,9 @@ public interface Catalog {
    */
   void refresh(Consumer<Boolean> done);
 
+  /** Another node has named this version, so news of it should not be put off. */
+  default void expect(long version) {}
+
   /**
    * False for a tally node that may know programs' ids otherwise, because it was added in a history
    * that the voters have lost. It needs no quorum, only a word from that node.

@@ -261,6 +261,12 @@ public record Fleet(
         && version - older.version == programs.size() - older.programs.size();
   }
 
+  /** The same for changes that have each removed one. */
+  public boolean onlyRemovesProgramsOf(Fleet older) {
+    return version > older.version
+        && version - older.version == older.programs.size() - programs.size();
+  }
+
   private LongPredicate gone(PagedMap.Summary<Deployment, long[]> numbers) {
     LongSet held = ProgramIndex.all(programs, numbers);
     return program -> program <= version && !held.contains(program);

@@ -27,6 +27,12 @@ public record Order(
     RowOrder rows,
     OptionalLong fingerprint,
     List<Long> schemaDigests) {
+  /**
+   * An id that stands for all of a twin's programs with an empty outline. Nothing is derived for
+   * it, so every depot can seal it without the catalog, and no depot hears when one comes or goes.
+   */
+  public static final long STORE_READERS = Deployment.NO_ID;
+
   public Order(
       List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest, RowOrder rows) {
     this(programs, reigns, have, furthest, rows, OptionalLong.empty(), List.of());
@@ -67,8 +73,19 @@ public record Order(
 
   /** A quick test, which spares nearly every {@link #clashWith}. */
   public boolean mayClashWith(List<Reigns.Span> own) {
-    return !programs.isEmpty()
-        && !own.stream().allMatch(span -> reigns.agreeWith(span, programs.getFirst()));
+    return programs.stream()
+        .filter(id -> id != STORE_READERS)
+        .limit(1)
+        .anyMatch(least -> !own.stream().allMatch(span -> reigns.agreeWith(span, least)));
+  }
+
+  /** The greatest id that it names, of a program or of an arrangement's reader. */
+  public long newestProgram() {
+    return Stream.concat(
+            Stream.of(programs), rows.arrangements().stream().map(RowOrder.Wanted::readers))
+        .mapToLong(ids -> ids.isEmpty() ? STORE_READERS : ids.getLast())
+        .max()
+        .orElseThrow();
   }
 
   /** Where its programs are. */
