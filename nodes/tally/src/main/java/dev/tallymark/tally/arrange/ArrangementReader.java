@@ -103,6 +103,7 @@ final class ArrangementReader {
         && (savedFloor == Time.FOR_EVER || intake.isAsFarInEveryLog(next, current))) {
       bytesBefore = bytesReceived() - next.bytesReceived;
       current.readers.remove(this);
+      current.readerIndex.clear();
       current = next;
       successor = null;
       next.readers.add(this);

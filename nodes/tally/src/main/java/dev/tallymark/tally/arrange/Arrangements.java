@@ -219,6 +219,7 @@ public final class Arrangements {
   public void remove(long program) {
     for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
       reader.current.readers.remove(reader);
+      reader.current.readerIndex.clear();
       reader.engine.close();
       if (store.isSaving() && savedChoices.containsKey(reader.name)) {
         readByRemoved.add(reader.current);
@@ -267,7 +268,7 @@ public final class Arrangements {
   private void pollReaders() {
     var resting = new Long2ObjectLinkedOpenHashMap<List<ArrangementReader>>();
     for (SharedArrangement grown : intake.takeGrown()) {
-      for (ArrangementReader reader : grown.readers) {
+      for (ArrangementReader reader : grown.readerIndex.concernedAmong(grown.readers)) {
         if (!reader.input.hasNewRows()) {
           continue;
         }

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.FutureRows;
+import dev.tallymark.engine.arrange.ReaderIndex;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.Cut;
@@ -25,6 +26,7 @@ final class SharedArrangement {
   final FutureRows futureRows;
   final List<ArrangementReader> readers = new ArrayList<>();
 
+  final ReaderIndex<ArrangementReader> readerIndex;
   Supply supply;
 
   /**
@@ -69,6 +71,7 @@ final class SharedArrangement {
     supply = new Supply(rows.spec(), RowSelection.of(rows.spec()));
 
     futureRows = new FutureRows(rows);
+    readerIndex = new ReaderIndex<>(rows, reader -> reader.input);
   }
 
   ArrangementSpec spec() {

@@ -80,6 +80,11 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   public abstract boolean hasNewRows();
 
+  /** Null if any new row may concern it. They stay the same for as long as its arrangement does. */
+  @Nullable ConstantGuards guardsOfNewRows() {
+    return null;
+  }
+
   /** Offers rows that are due to other workers, if those can sift them for it. */
   public void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {}
 

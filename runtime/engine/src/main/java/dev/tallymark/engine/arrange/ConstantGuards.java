@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConstantGuards {
   /** The column must have one of the words. */
-  private record Guard(int column, LongSet words) {}
+  record Guard(int column, LongSet words) {}
 
   /** The rows that some guards have marked last on one thread, for the next batch to go on with. */
   static final class Marks {
@@ -71,6 +71,10 @@ final class ConstantGuards {
       case SymbolConstant(_, long word) -> Stream.of(new Guard(column, LongSet.of(word)));
       default -> Stream.empty();
     };
+  }
+
+  List<List<Guard>> byPipeline() {
+    return guards;
   }
 
   /** No row of the segment from one up to the result can pass. */

@@ -36,6 +36,10 @@ final class Sieve {
     return pipelines;
   }
 
+  @Nullable ConstantGuards guards() {
+    return guards;
+  }
+
   /** No row from this position up to the result, in its segment, can pass. */
   long firstCandidate(long position) {
     Segment segment = rows.segmentAt(position);

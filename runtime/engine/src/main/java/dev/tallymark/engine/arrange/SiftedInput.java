@@ -105,6 +105,11 @@ final class SiftedInput extends ArrangedInput {
   }
 
   @Override
+  @Nullable ConstantGuards guardsOfNewRows() {
+    return cursor == null || joinedKeys != null ? null : cursor.filter().guards();
+  }
+
+  @Override
   public void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
     if (cursor != null && hasRowsDue()) {
       cursor.offerNextRows(mostRows, helpers);

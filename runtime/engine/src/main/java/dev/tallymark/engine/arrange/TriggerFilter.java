@@ -39,6 +39,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The triggers of one arranged table, compiled to batch operators. It discards only rows from which
@@ -121,6 +122,10 @@ final class TriggerFilter {
   void readStatics(Engine engine) {
     unreadStatics.forEach(values -> values.read(engine));
     unreadStatics.clear();
+  }
+
+  @Nullable ConstantGuards guards() {
+    return whole.guards();
   }
 
   /** For a range of rows that begins at this position. */
