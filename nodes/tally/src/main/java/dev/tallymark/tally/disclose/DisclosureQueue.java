@@ -132,16 +132,36 @@ public final class DisclosureQueue {
         if (queue.unasked.getFirst().latest > limits.waitsAfter(queue.program)) {
           held.add(queue);
         } else {
-          askOrDrop(queue, queue.unasked.remove(), limits.endsAt(queue.program));
+          askOrDrop(queue, limits);
         }
       }
     }
     turns.addAll(held);
+    askForLightPrograms(limits);
     client.flush();
     return !held.isEmpty();
   }
 
-  private void askOrDrop(ProgramQueue queue, AnswerBatch batch, long end) {
+  /** A live program's few answers do not wait for a round of the batches of every backfill. */
+  private void askForLightPrograms(DisclosureLimits limits) {
+    for (ProgramQueue queue : turns.stream().filter(this::isLight).toList()) {
+      if (askedBytes < 2 * MAX_ASKED_BYTES
+          && queue.asked.size() < BATCHES_ASKED_PER_PROGRAM
+          && queue.unasked.peek() instanceof AnswerBatch next
+          && next.latest <= limits.waitsAfter(queue.program)) {
+        askOrDrop(queue, limits);
+      }
+    }
+  }
+
+  /** Whether it has less than a batch, and less than half an equal share of the room. */
+  private boolean isLight(ProgramQueue queue) {
+    return queue.bytes < BATCH_BYTES && 2 * queue.bytes * queues.size() < MAX_BYTES;
+  }
+
+  private void askOrDrop(ProgramQueue queue, DisclosureLimits limits) {
+    AnswerBatch batch = queue.unasked.remove();
+    long end = limits.endsAt(queue.program);
     if (batch.latest > end) {
       batch.answers.removeIf(answer -> answer.tuple().stamp() > end);
       long dropped =
@@ -165,7 +185,7 @@ public final class DisclosureQueue {
   public boolean isFullFor(long program) {
     return bytes >= MAX_BYTES_PER_PROGRAM
         && queues.get(program) instanceof ProgramQueue queue
-        && (queue.bytes >= MAX_BYTES_PER_PROGRAM || bytes >= MAX_BYTES);
+        && (queue.bytes >= MAX_BYTES_PER_PROGRAM || (bytes >= MAX_BYTES && !isLight(queue)));
   }
 
   /** Whether answers of the program wait here, and none has been disclosed for a good while. */
