@@ -175,6 +175,7 @@ public final class WireTarget {
     switch (message) {
       case Reply.Open open -> Order.decode(open.have());
       case Reply.Amend amend -> Amendment.decode(amend.change());
+      case Reply.Busy _ -> {}
       case Reply.Ack ack -> Pace.decode(ack.terms());
       case Reply.Durable durable -> Saved.decode(durable.saved());
     }

@@ -10,6 +10,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.Amendment;
+import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
@@ -48,8 +49,10 @@ class AmendmentTest {
             .filter(Reply.Amend.class::isInstance)
             .map(reply -> Amendment.decode(((Reply.Amend) reply).change()))
             .toList();
-    assertThat(amendments).flatMap(one -> one.joining().programs()).containsOnly(missing.id());
-    assertThat(amendments).flatMap(Amendment::leavingPrograms).containsOnly(missing.id());
+    assertThat(amendments)
+        .flatMap(one -> one.joining().programs())
+        .containsOnly(Order.STORE_READERS);
+    assertThat(amendments).flatMap(Amendment::leavingPrograms).containsOnly(Order.STORE_READERS);
     assertThat(amendments).flatMap(Amendment::leavingRows).isNotEmpty();
   }
 
@@ -103,6 +106,42 @@ class AmendmentTest {
     assertThat(fleet.answers("t0", stored))
         .containsExactly(List.of("lost", "d000", 10 * HOUR))
         .isEqualTo(fleet.answers("t0", sent));
+  }
+
+  @Test
+  void aDepotSealsForAReaderOfStoredRowsThatItHasNeverHeardOf() {
+    fleet.catalog.setCutOff("d000-a", true);
+    Deployment stored = fleet.deploy("stored", example("missing"));
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", stored)).containsExactly(List.of("lost", "d000", 1L));
+  }
+
+  @Test
+  void amongManyDepotsAndProgramsFurtherReadersOfTheSameRowsShareAnAmendment() {
+    var large = new ScriptedFleet(60, 1, 1);
+    for (int i = 0; i < 1_000; i++) {
+      large.catalog.apply(
+          new Change.AddProgram("idle" + i, ".decl a(n: number) .output a a(1).", 0, true));
+    }
+    large.deploy("missing", example("missing"));
+    List<Reply> replies = tapReplies(large);
+
+    for (int i = 0; i < 3; i++) {
+      large.catalog.apply(new Change.AddProgram("further" + i, example("missing"), 0, true));
+      large.world.run(150);
+    }
+    assertThat(replies).filteredOn(Reply.Amend.class::isInstance).hasSize(60);
+
+    large.settle();
+    replies.clear();
+    large.close(HOUR, "d000");
+    large.settle();
+    assertThat(replies)
+        .filteredOn(Reply.Amend.class::isInstance)
+        .map(reply -> Amendment.decode(((Reply.Amend) reply).change()).joining().newestProgram())
+        .containsExactly(large.catalog.fleet().version());
   }
 
   @Test

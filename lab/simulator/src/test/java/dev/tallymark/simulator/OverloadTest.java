@@ -26,7 +26,7 @@ class OverloadTest {
           new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
           new Edit(
               "tally/twin/RunQueue", "QUICK_WORK_A_TURN = 24_000;", "QUICK_WORK_A_TURN = 1_200;"),
-          new Edit("tally/twin/Twin", "atRest ? cutDue : now()", "atRest ? cutDue : now() + 5"),
+          new Edit("tally/twin/Twin", "more ? 0 : CROWDED_MILLIS", "more ? 5 : CROWDED_MILLIS"),
           new Edit("tally/twin/DepotIntake", "MAX_BACKLOG = 100_000;", "MAX_BACKLOG = 1_000;"),
           new Edit("tally/twin/ProgramBudgets", "RESTS = 10_000_000;", "RESTS = 10_000;"));
 

@@ -282,7 +282,7 @@ public final class Cut {
     for (int left = in.index(); left > 0; left--) {
       closes.add(in.flag() && !closes.isEmpty() ? closes.getLast() : readStream(roster, in));
     }
-    return new Cut(roster, closes.size(), horizon, (s, d) -> closes.get(s)[d]);
+    return new Cut(roster, horizon, closes.toArray(long[][]::new));
   }
 
   private static long[] readStream(Roster roster, In in) {

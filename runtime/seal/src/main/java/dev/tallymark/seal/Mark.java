@@ -24,7 +24,9 @@ public record Mark(long through, long count) {
     if (stream < marks.size()) {
       return marks.get(stream);
     }
-    return new Mark(marks.stream().mapToLong(Mark::through).min().orElse(Time.NEVER), 0);
+    return marks.isEmpty()
+        ? NONE
+        : new Mark(marks.stream().mapToLong(Mark::through).min().orElse(Time.NEVER), 0);
   }
 
   /** The marks of at least so many streams. */

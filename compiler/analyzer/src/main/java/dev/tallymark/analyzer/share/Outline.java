@@ -14,6 +14,11 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
    */
   public record Remainder(List<Integer> sends, Form form) {}
 
+  /** Whether depots send nothing for the plan but their closes and the rows of arrangements. */
+  public boolean isEmpty() {
+    return extracts.isEmpty() && remainder.isEmpty();
+  }
+
   /** About how much of the catalog it takes. */
   public int bytes() {
     // No stream, since each addition to the catalog asks this of every program.

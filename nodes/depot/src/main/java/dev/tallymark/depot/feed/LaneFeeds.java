@@ -46,6 +46,7 @@ public final class LaneFeeds {
 
   private static final int DEPOTS_PER_MILLI = 10;
   private static final long MAX_HEAD_START_MILLIS = 60;
+  private static final long LEAST_HEAD_START_MILLIS = 10;
 
   /** A member that stands by reads its log this seldom, since it is waking up that costs. */
   private static final long STANDBY_MILLIS = 3000;
@@ -188,13 +189,19 @@ public final class LaneFeeds {
           postpone(lane, clock.millisToMidSecond());
         }
       } else if (criticalFirst && lane != Lane.CRITICAL) {
-        postpone(
-            lane,
-            Math.min(Math.ceilDiv(fleet.sites().size(), DEPOTS_PER_MILLI), MAX_HEAD_START_MILLIS));
+        postpone(lane, headStartLeftMillis());
       } else if (!postponed.contains(lane)) {
         tell(lane);
       }
     }
+  }
+
+  /** It counts from when closes are due, so the slowest depot, which all wait for, adds little. */
+  private long headStartLeftMillis() {
+    long whole =
+        Math.min(Math.ceilDiv(fleet.sites().size(), DEPOTS_PER_MILLI), MAX_HEAD_START_MILLIS);
+    return Math.max(
+        whole - Math.floorMod(clock.wallMillis(), 1000), Math.min(whole, LEAST_HEAD_START_MILLIS));
   }
 
   private void postpone(Lane lane, long millis) {

@@ -159,6 +159,7 @@ final class LogReader implements Outlink.Cursor {
     if (!mustered) {
       muster();
     }
+    advanceStoreReaders();
     var writer = new FlowWriter(flow, now, () -> fuel, traffic);
     movePack(flow, writer);
     boolean more = !fuel.isLeft();
@@ -196,6 +197,22 @@ final class LogReader implements Outlink.Cursor {
     if (pack.size() > 0 && isBackfill(pack.position())) {
       pack.moveTo(Math.max(pack.position(), Math.min(parts.first(), dispatcher.passed())));
     }
+  }
+
+  /** They need neither credit nor a backfill, so they are never left behind the pack. */
+  private void advanceStoreReaders() {
+    if (pack.stray(Order.STORE_READERS) instanceof Stray stray
+        && stray.position < dispatcher.passed()) {
+      sealer.strayPassed(
+          stray.position < log.start() || hasPromises(stray.position, dispatcher.passed()));
+      pack.skip(stray, dispatcher.passed());
+    }
+  }
+
+  private boolean hasPromises(long from, long to) {
+    CommittedLog.Prefix before = log.prefix(from);
+    CommittedLog.Prefix after = log.prefix(to);
+    return !after.marks().equals(before.marks()) || !after.joins().equals(before.joins());
   }
 
   /** The largest group is the pack, so that the most is shared and the fewest are exceptions. */
@@ -432,10 +449,7 @@ final class LogReader implements Outlink.Cursor {
     stray.position = to;
     stray.sent = 0;
     stray.begun = null;
-    CommittedLog.Prefix before = log.prefix(from);
-    CommittedLog.Prefix after = log.prefix(to);
-    sealer.strayPassed(
-        !after.marks().equals(before.marks()) || !after.joins().equals(before.joins()));
+    sealer.strayPassed(hasPromises(from, to));
     return true;
   }
 

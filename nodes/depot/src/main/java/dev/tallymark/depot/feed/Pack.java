@@ -175,6 +175,12 @@ final class Pack {
     }
   }
 
+  /** Takes a stray forward, for which there is nothing to send on the way. */
+  void skip(Stray stray, long later) {
+    unfile(Set.of(stray));
+    place(new Stray(stray.program, later, true));
+  }
+
   /** Takes in those that have reached it and can go on. */
   void admit(Predicate<Stray> fit) {
     visit(

@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -98,6 +99,10 @@ final class Parts {
     derivationGuard =
         new DerivationGuard(works.host().clock(), works.host().disk().scratch(), works.lane());
     dispatcher = new Dispatcher(works, spool, again);
+    var storeReaders = new Deployment(Order.STORE_READERS, "", "", Time.FOR_EVER);
+    running.put(
+        Order.STORE_READERS,
+        new Program(storeReaders, new Outline(List.of(), Optional.empty()), works, this));
   }
 
   /** Null if the program is unknown here, removed or suspended. */

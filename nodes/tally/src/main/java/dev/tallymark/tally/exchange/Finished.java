@@ -35,9 +35,10 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
           }
           return rows.computeIfAbsent(row, _ -> rows.size());
         };
-    Out tail = programs.write(new Out()).natural(rowOf.applyAsLong(cuts.usual()));
+    Mostly<Long> numbered = cuts.map(rowOf::applyAsLong);
+    Out tail = programs.write(new Out()).natural(numbered.usual());
     tail.natural(cuts.listed().size());
-    cuts.forEachListed((program, own) -> tail.natural(program).natural(rowOf.applyAsLong(own)));
+    numbered.forEachListed((program, row) -> tail.natural(program).natural(row));
     return new Out()
         .list(distinct.keySet(), (cut, out) -> write(cut, founders, out))
         .list(rows.keySet(), (row, out) -> out.list(row, (cut, o) -> o.natural(cut)))

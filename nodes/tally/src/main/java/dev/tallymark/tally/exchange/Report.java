@@ -5,6 +5,7 @@ import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /**
@@ -42,10 +43,13 @@ public record Report(
    * Hands over the progress of at least those programs for which the earlier report had another.
    */
   public void since(Report before, Progress news) {
+    var earlier = new HashMap<Long, ProgramSet>();
+    before.exceptions.forEach(group -> earlier.put(group.through, group.programs));
     for (Group group : exceptions) {
-      if (!before.exceptions.contains(group)) {
-        hand(group.programs, group.through, news);
-      }
+      hand(
+          group.programs.without(earlier.getOrDefault(group.through, ProgramSet.NONE)),
+          group.through,
+          news);
     }
     ProgramSet excepted = excepted();
     ProgramSet returned = before.excepted().without(excepted);
@@ -66,7 +70,7 @@ public record Report(
   }
 
   private ProgramSet excepted() {
-    return exceptions.stream().map(Group::programs).reduce(ProgramSet.NONE, ProgramSet::union);
+    return ProgramSet.unionOf(exceptions.stream().map(Group::programs).toList());
   }
 
   public byte[] encode() {

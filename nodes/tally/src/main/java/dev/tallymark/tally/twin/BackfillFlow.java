@@ -99,7 +99,9 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   void receive(String from, Forward message) {
     if (FlowQueue.isOrdered(message)) {
-      queue.add(from, (Forward.InFlow) message, clock.steadyMillis());
+      if (!queue.add(from, (Forward.InFlow) message, clock.steadyMillis())) {
+        link.busy(from, (Forward.InFlow) message);
+      }
     } else {
       link.receive(from, message);
     }

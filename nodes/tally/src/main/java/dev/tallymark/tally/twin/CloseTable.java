@@ -8,39 +8,53 @@ import dev.tallymark.seal.Time;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The closes of every group of programs at every depot, in flat arrays that cuts are copied from.
- * One close brings dozens of cuts, so each reads only the depots that have sealed since the last.
+ * One close brings several cuts, so each reads only the places that have moved since the last.
  */
+@SuppressWarnings("ReferenceEquality") // coverages and reaches are immutable
 final class CloseTable {
-  private Coverage[] known = {};
+  private @Nullable Coverage[] known = {};
   private BitSet writtenOff = new BitSet();
 
-  /** A depot has a slot for its usual place, and then one for each group. */
-  private int[] firstSlots = {};
-
+  // A place's slot is its depot's position, plus the number of depots for each group before it.
+  private @Nullable Reach[] reaches = {};
   private long[] horizons = {};
   private long[][] through = {};
 
+  /**
+   * By stream, the slots where its close is not that of the stream before. Mostly there is none.
+   */
+  private BitSet[] uneven = {};
+
+  /** By depot, the most streams that any of its places has. */
+  private int[] streams = {};
+
   /** The coverages are in the order of the roster, and {@code lost} has positions in it. */
-  @SuppressWarnings("ReferenceEquality") // a coverage is immutable
   void update(List<Coverage> coverages, BitSet lost, int knownStreams) {
-    if (known.length != coverages.size()
-        || through.length < knownStreams
-        || !lost.equals(writtenOff)) {
-      layOut(coverages, lost, knownStreams);
+    boolean hasOtherDepots = known.length != coverages.size() || !lost.equals(writtenOff);
+    if (hasOtherDepots) {
+      known = new Coverage[coverages.size()];
+      streams = new int[known.length];
+      writtenOff = lost;
+    }
+    // A stream that only a depot has heard of can still bring ticks, unless it is closed too.
+    int mostStreams = knownStreams;
+    for (int depot = 0; depot < known.length; depot++) {
+      if (coverages.get(depot) != known[depot]) {
+        streams[depot] = streamsOf(coverages.get(depot));
+      }
+      mostStreams = Math.max(mostStreams, streams[depot]);
+    }
+    if (hasOtherDepots || mostStreams != through.length) {
+      clear(mostStreams);
     }
     for (int depot = 0; depot < known.length; depot++) {
-      Coverage coverage = coverages.get(depot);
-      if (coverage == known[depot]) {
-        continue;
-      }
-      if (coverage.places().size() == known[depot].places().size()
-          && streamsOf(coverage) == streamsOf(known[depot])) {
-        fill(depot, coverage);
-      } else {
-        layOut(coverages, lost, knownStreams);
+      if (coverages.get(depot) != known[depot]) {
+        fill(depot, coverages.get(depot));
       }
     }
   }
@@ -49,53 +63,64 @@ final class CloseTable {
   Cut cutOf(Roster roster, int[] groups) {
     long horizon = Time.NEVER;
     for (int depot = 0; depot < groups.length; depot++) {
-      horizon = Math.max(horizon, horizons[firstSlots[depot] + groups[depot]]);
+      horizon = Math.max(horizon, horizons[slotOf(depot, groups[depot])]);
     }
     long[][] rows = new long[through.length][];
     for (int stream = 0; stream < rows.length; stream++) {
-      boolean asBefore = stream > 0 && Arrays.equals(through[stream], through[stream - 1]);
-      rows[stream] = asBefore ? rows[stream - 1] : rowOf(through[stream], groups);
+      rows[stream] =
+          stream > 0 && uneven[stream].isEmpty()
+              ? rows[stream - 1]
+              : rowOf(through[stream], groups);
     }
     return new Cut(roster, horizon, rows);
+  }
+
+  private int slotOf(int depot, int group) {
+    return group * known.length + depot;
   }
 
   private long[] rowOf(long[] bySlot, int[] groups) {
     long[] row = new long[groups.length];
     for (int depot = 0; depot < row.length; depot++) {
-      row[depot] = bySlot[firstSlots[depot] + groups[depot]];
+      row[depot] = bySlot[slotOf(depot, groups[depot])];
     }
     return row;
   }
 
-  private void layOut(List<Coverage> coverages, BitSet lost, int knownStreams) {
-    known = coverages.toArray(Coverage[]::new);
-    writtenOff = lost;
-    firstSlots = new int[known.length];
-    int slots = 0;
-    // A stream that only a depot has heard of can still bring ticks, unless it is closed too.
-    int streams = knownStreams;
-    for (int depot = 0; depot < known.length; depot++) {
-      firstSlots[depot] = slots;
-      slots += 1 + known[depot].places().size();
-      streams = Math.max(streams, streamsOf(known[depot]));
-    }
-    horizons = new long[slots];
-    through = new long[streams][slots];
-    for (int depot = 0; depot < known.length; depot++) {
-      fill(depot, known[depot]);
-    }
+  private void clear(int streamCount) {
+    Arrays.fill(known, null);
+    reaches = new Reach[0];
+    horizons = new long[0];
+    through = new long[streamCount][0];
+    uneven = Stream.generate(BitSet::new).limit(streamCount).toArray(BitSet[]::new);
   }
 
   private void fill(int depot, Coverage coverage) {
+    int groups = coverage.places().size();
+    if (slotOf(depot, groups) >= reaches.length) {
+      int slots = slotOf(0, 2 * groups + 1);
+      reaches = Arrays.copyOf(reaches, slots);
+      horizons = Arrays.copyOf(horizons, slots);
+      Arrays.setAll(through, stream -> Arrays.copyOf(through[stream], slots));
+    }
+    int groupsBefore = known[depot] instanceof Coverage before ? before.places().size() : 0;
     known[depot] = coverage;
-    for (int group = 0; group <= coverage.places().size(); group++) {
-      Reach reach = group == 0 ? coverage.usual() : coverage.places().get(group - 1);
-      int slot = firstSlots[depot] + group;
-      horizons[slot] = reach.horizon();
-      for (int stream = 0; stream < through.length; stream++) {
-        through[stream][slot] =
-            writtenOff.get(depot) ? Time.FOR_EVER : reach.mark(stream).through();
-      }
+    fill(depot, 0, coverage.usual());
+    for (int group = 1; group <= Math.max(groups, groupsBefore); group++) {
+      fill(depot, group, group <= groups ? coverage.places().get(group - 1) : Reach.START);
+    }
+  }
+
+  private void fill(int depot, int group, Reach reach) {
+    int slot = slotOf(depot, group);
+    if (reaches[slot] == reach) {
+      return;
+    }
+    reaches[slot] = reach;
+    horizons[slot] = reach.horizon();
+    for (int stream = 0; stream < through.length; stream++) {
+      through[stream][slot] = writtenOff.get(depot) ? Time.FOR_EVER : reach.mark(stream).through();
+      uneven[stream].set(slot, stream > 0 && through[stream][slot] != through[stream - 1][slot]);
     }
   }
 

@@ -131,7 +131,9 @@ final class DepotIntake {
     }
     Depot depot = depots.computeIfAbsent(name.get(), Depot::new);
     boolean mayPass = depot.queue.isEmpty() && !late.contains(depot);
-    depot.queue.add(from, (Forward.InFlow) message, now());
+    if (!depot.queue.add(from, (Forward.InFlow) message, now())) {
+      frontier.busy(from, (Forward.InFlow) message);
+    }
     if (mayPass
         && (!(message instanceof Forward.Data) || (blocked.isEmpty() && hasRoom(maxBacklog)))) {
       pass(depot);

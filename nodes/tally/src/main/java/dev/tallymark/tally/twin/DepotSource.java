@@ -12,6 +12,7 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.RowOrder;
@@ -20,6 +21,7 @@ import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.view.TwinView;
@@ -92,9 +94,14 @@ final class DepotSource implements Inlink.Receiver {
   interface Owner {
     ProgramSet programs();
 
+    /** The same as the depots know them: see {@link Order#STORE_READERS}. */
+    ProgramSet ordered();
+
     Subscriptions subscriptions();
 
     Reigns reigns();
+
+    Roster roster();
 
     OptionalLong keyFingerprint();
 
@@ -102,6 +109,9 @@ final class DepotSource implements Inlink.Receiver {
 
     /** A live seal has brought this close. */
     void closed(long through);
+
+    /** A live seal has moved the depot's usual place past some close. */
+    void marked(Reach before, Reach after);
 
     /**
      * A seal has taken effect. {@code onlyHistory} if it is one of many that no live answer awaits.
@@ -125,6 +135,9 @@ final class DepotSource implements Inlink.Receiver {
 
   private static final long LONGEST_PASS_PATIENCE_MILLIS = 80_000;
 
+  private static final int READERS_PER_MILLI = 60;
+  private static final long LONGEST_READERS_REST_MILLIS = 30_000;
+
   private final Context context;
   private final String depot;
   private final Stillness stillness;
@@ -146,6 +159,9 @@ final class DepotSource implements Inlink.Receiver {
 
   /** Until then, another opening would end its flow before that had carried anything. */
   private long undisturbedUntil = Long.MIN_VALUE;
+
+  /** Until then, other readers of the same rows are no reason for an amendment. */
+  private long readersDue = Long.MIN_VALUE;
 
   private long passPatienceMillis = FIRST_PASS_PATIENCE_MILLIS;
   private @Nullable Inlink link;
@@ -213,7 +229,7 @@ final class DepotSource implements Inlink.Receiver {
         end > hurriedFor
             && (end > saved.position()
                 || (!programs.isEmpty() && programs.id(programs.size() - 1) > saved.version()))
-            && coverage().least(programs.size()) >= end;
+            && coverage().least(context.owner.ordered().size()) >= end;
     hurriedFor = isNew ? end : hurriedFor;
     return isNew;
   }
@@ -235,7 +251,7 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   TwinView.Depot view() {
-    int programs = context.owner.programs().size();
+    int programs = context.owner.ordered().size();
     return stillness.describe(
         depot, coverage(), programs, progress.countBehind(programs), link().silentMillis(), now());
   }
@@ -279,17 +295,17 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   /**
-   * The twin has other programs or arrangements, and nothing of the log for those {@code added}. Of
-   * those, {@code ofRowsAlone} need nothing but their arrangements.
+   * The twin has other programs or arrangements, and nothing of the log for those {@code added}.
    */
-  void reorder(ProgramSet added, ProgramSet ofRowsAlone) {
+  void reorder(ProgramSet added) {
+    ProgramSet ofRowsAlone = added.filter(id -> id == Order.STORE_READERS);
     context.refusals.forget(depot);
-    progress.follow(context.owner.programs(), added);
+    progress.follow(context.owner.ordered(), added);
     if (!fenced) {
       progress.skipHistory(ofRowsAlone);
     }
     current &= added.isEmpty();
-    if (link != null && order.mayNameAnyOf(added)) {
+    if (link != null && order.mayNameAnyOf(added.without(ofRowsAlone))) {
       link.reopen(); // its seals would count what those programs have lost
     } else {
       updateOrder();
@@ -318,10 +334,27 @@ final class DepotSource implements Inlink.Receiver {
       if (wantsNewOpening()) {
         link.reopen();
       }
-    } else if (order.mayAmend() && order.differsFrom(context.owner.subscriptions())) {
+    } else if (order.mayAmend()
+        && order.differsFrom(context.owner.subscriptions(), now() >= readersDue)) {
+      readersDue = now() + readersRestMillis();
       Amendment amendment = amendmentTo(context.owner.subscriptions());
       link.amend(order.amend(context.owner.subscriptions()), amendment.encode());
     }
+  }
+
+  /**
+   * A depot's ledger wants to know who reads each arrangement. Telling it costs more the more
+   * depots and programs there are, so a large fleet's depots hear less often, and not all at one
+   * close.
+   */
+  private long readersRestMillis() {
+    long rest =
+        Math.min(
+            (long) context.owner.roster().size()
+                * context.owner.programs().size()
+                / READERS_PER_MILLI,
+            LONGEST_READERS_REST_MILLIS);
+    return rest - rest / 2 * context.owner.roster().indexOf(depot) / context.owner.roster().size();
   }
 
   private Amendment amendmentTo(Subscriptions wanted) {
@@ -379,7 +412,7 @@ final class DepotSource implements Inlink.Receiver {
     undisturbedUntil = heard && isOpening ? now() + LONGEST_OPENING_MILLIS : Long.MIN_VALUE;
     isOpening = true;
     order = new FlowOrder(context.owner.subscriptions());
-    return orderOf(context.owner.programs(), context.rows.order(depot)).encode();
+    return orderOf(context.owner.ordered(), context.rows.order(depot)).encode();
   }
 
   @Override
@@ -393,7 +426,7 @@ final class DepotSource implements Inlink.Receiver {
     undisturbedUntil = Long.MIN_VALUE;
     List<Long> readers = context.rows.programsRefused(refused, keptFrom);
     if (readers.isEmpty()) {
-      context.receiver.moved();
+      context.receiver.moved(false);
     } else {
       context.refusals.heard(depot, readers);
     }
@@ -425,7 +458,7 @@ final class DepotSource implements Inlink.Receiver {
     try {
       claim = ofRunningPrograms(context.checked(codec.decode(bytes)));
       context.require(
-          progress.couldClaim(claim, context.owner.programs().size()),
+          progress.couldClaim(claim, context.owner.ordered().size()),
           "a depot's seals never go back");
       context.require(
           context.rows.couldClaim(depot, claim), "an arrangement's seals never go back");
@@ -439,9 +472,10 @@ final class DepotSource implements Inlink.Receiver {
       context.owner.closed(claim.coverage().usual().horizon());
     }
     if (!claim.coverage().usual().marks().equals(coverage().usual().marks())) {
+      context.owner.marked(coverage().usual(), claim.coverage().usual());
       context.furthest.heardClose();
     }
-    progress.claimed(claim, context.owner.programs().size(), now());
+    progress.claimed(claim, context.owner.ordered().size(), now());
     if (order.isHandingOver()) {
       progress.forgetStranded();
     }
@@ -473,7 +507,7 @@ final class DepotSource implements Inlink.Receiver {
     Subscriptions.Changes since = context.owner.subscriptions().since(order.confirmed());
     return since.added().isEmpty() && since.removed().isEmpty()
         ? claim
-        : claim.forPrograms(context.owner.programs(), since.added());
+        : claim.forPrograms(context.owner.ordered(), since.added());
   }
 
   @Override

@@ -252,11 +252,6 @@ final class Evaluations {
     }
   }
 
-  /** Whether live answers are likely to be waiting for these cuts. */
-  boolean areUrgent(Mostly<StageCuts> newer) {
-    return clock.steadyMillis() < urgentUntil || !Present.of(newer.values()).equals(present);
-  }
-
   /**
    * Whether the last depot has just closed. Live answers then take several messages, each of which
    * waits for the end of a turn, so backfills take short ones. Closes that keep coming do not

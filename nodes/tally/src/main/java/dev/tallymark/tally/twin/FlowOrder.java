@@ -48,8 +48,9 @@ final class FlowOrder {
     return owesHandOver || (unconfirmed != null && unconfirmed.handsOver);
   }
 
-  boolean differsFrom(Subscriptions wanted) {
-    return owesHandOver || !wanted.since(confirmed).equals(Subscriptions.Changes.NONE);
+  boolean differsFrom(Subscriptions wanted, boolean readersCount) {
+    Subscriptions.Changes changes = wanted.since(confirmed);
+    return owesHandOver || changes.changesWork() || (readersCount && !changes.rows().isEmpty());
   }
 
   boolean mayAmend() {

@@ -42,7 +42,8 @@ final class FlowQueue {
         || message instanceof Forward.Probe;
   }
 
-  void add(String from, Forward.InFlow message, long now) {
+  /** False if the message adds nothing to those that wait. */
+  boolean add(String from, Forward.InFlow message, long now) {
     boolean wanted =
         switch (message) {
           case Forward.Data data -> tickets.add(new Ticket(data.flow(), data.number()));
@@ -53,6 +54,7 @@ final class FlowQueue {
     if (wanted) {
       waiting.add(new Waiting(new Message(from, message), now));
     }
+    return wanted;
   }
 
   boolean isEmpty() {

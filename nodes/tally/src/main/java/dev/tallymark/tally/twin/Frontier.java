@@ -51,7 +51,8 @@ final class Frontier implements DepotSource.Owner {
 
     boolean readsOnlyArrangements(long program);
 
-    void moved();
+    /** {@code isLast} if every depot has now made some close, which live answers wait for. */
+    void moved(boolean isLast);
 
     /** The depot's flow has left programs or arrangements behind that only a backfill can move. */
     void stranded(String depot);
@@ -62,6 +63,8 @@ final class Frontier implements DepotSource.Owner {
     /** Whether depots may drop facts on the word of this twin (I8). */
     boolean mayVouch();
   }
+
+  private static final ProgramSet STORE_READERS = ProgramSet.of(List.of(Order.STORE_READERS));
 
   private final Host host;
   private final LaneShard place;
@@ -74,16 +77,22 @@ final class Frontier implements DepotSource.Owner {
 
   private final Remarks remarks = new Remarks();
   private final Refusals refusals = new Refusals();
-  private final Terms terms = new Terms();
+  private final Terms terms = new Terms(this::ordered);
   private final FurthestPoints furthest;
   private final SwitchedOffDepots switchedOff;
 
   private final ProgramCuts cuts;
   private ProgramSet programs = ProgramSet.NONE;
+
+  /** Those of the programs that {@link Order#STORE_READERS} stands for. */
+  private ProgramSet storeReaders = ProgramSet.NONE;
+
+  private ProgramSet ordered = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
   private Fleet fleet;
   private @Nullable Roster roster;
   private long rowsOrdered;
+  private boolean isRestored;
   private Subscriptions subscriptions = Subscriptions.NONE;
 
   /** The generation of the arrangements that they list, unless they are out of date anyway. */
@@ -132,7 +141,7 @@ final class Frontier implements DepotSource.Owner {
             switchedOff,
             receiver,
             this);
-    cuts = new ProgramCuts(context, sources.values(), this::roster);
+    cuts = new ProgramCuts(context, sources.values(), () -> storeReaders);
   }
 
   FurthestPoints furthest() {
@@ -146,15 +155,23 @@ final class Frontier implements DepotSource.Owner {
   void follow(Fleet newer, ProgramSet running, Reigns meant) {
     fleet = newer;
     reigns = meant;
-    if (!running.equals(programs) || mustReorderRows()) {
+    if (!running.equals(programs) || mustReorderRows() || isRestored) {
       rowsOrdered = rows.generation();
       rows.listReaders();
-      ProgramSet added = running.without(programs);
+      ProgramSet before = ordered;
+      ProgramSet unsorted = isRestored ? running : running.without(programs);
+      isRestored = false;
       programs = running;
+      storeReaders =
+          storeReaders
+              .intersection(running)
+              .union(unsorted.filter(context.receiver()::readsOnlyArrangements));
+      ordered =
+          storeReaders.isEmpty() ? running : running.without(storeReaders).union(STORE_READERS);
       remarks.retain(running::contains);
       rowsSubscribed = OptionalLong.empty();
-      ProgramSet ofRowsAlone = added.filter(context.receiver()::readsOnlyArrangements);
-      sources.values().forEach(source -> source.reorder(added, ofRowsAlone));
+      ProgramSet added = ordered.without(before);
+      sources.values().forEach(source -> source.reorder(added));
     }
     switchedOff.follow(fleet);
     switchedOff.joined().forEach(this::enrol);
@@ -207,10 +224,15 @@ final class Frontier implements DepotSource.Owner {
   }
 
   @Override
+  public ProgramSet ordered() {
+    return ordered;
+  }
+
+  @Override
   public Subscriptions subscriptions() {
     if (rowsSubscribed.isEmpty() || rowsSubscribed.getAsLong() != rows.generation()) {
       rowsSubscribed = OptionalLong.of(rows.generation());
-      subscriptions = subscriptions.next(programs, rows.wanted());
+      subscriptions = subscriptions.next(ordered, rows.wanted());
     }
     return subscriptions;
   }
@@ -232,6 +254,11 @@ final class Frontier implements DepotSource.Owner {
   }
 
   @Override
+  public void marked(Reach before, Reach after) {
+    cuts.marked(before, after);
+  }
+
+  @Override
   public void covered(Coverage coverage, boolean onlyHistory) {
     // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
     int known = sources.size();
@@ -244,14 +271,19 @@ final class Frontier implements DepotSource.Owner {
 
   /** How much of the depot's log the program has all the consequences of. */
   Reach sealed(String depot, long program) {
-    return Stream.concat(Stream.of(coverage(depot).of(program)), rows.reaches(depot, program))
+    return Stream.concat(
+            Stream.of(coverage(depot).of(orderedAs(program))), rows.reaches(depot, program))
         .min(Comparator.comparingLong(Reach::position))
         .orElseThrow();
   }
 
+  private long orderedAs(long program) {
+    return storeReaders.has(program) ? Order.STORE_READERS : program;
+  }
+
   /** These programs have lost what they had. */
   void rewind(List<Long> afresh) {
-    sources.values().forEach(source -> source.reorder(ProgramSet.of(afresh), ProgramSet.NONE));
+    sources.values().forEach(source -> source.reorder(ProgramSet.of(afresh)));
     cuts.discard();
   }
 
@@ -259,6 +291,11 @@ final class Frontier implements DepotSource.Owner {
     if (!isDormant() && byNode.get(from) instanceof DepotSource source) {
       source.link().receive(from, message);
     }
+  }
+
+  /** The node has repeated a message that waits to be {@linkplain #receive received}. */
+  void busy(String from, Forward.InFlow repeat) {
+    requireNonNull(byNode.get(from)).link().busy(from, repeat);
   }
 
   /** Notes that a node has been heard, and returns the depot that it speaks for. */
@@ -289,7 +326,7 @@ final class Frontier implements DepotSource.Owner {
 
   /** How to open a flow from the depot for some of the programs. */
   Order order(String depot, ProgramSet some) {
-    return source(depot).orderOf(some.intersection(programs), RowOrder.NONE);
+    return source(depot).orderOf(some.intersection(ordered), RowOrder.NONE);
   }
 
   ProgramSet stranded(String depot) {
@@ -375,7 +412,8 @@ final class Frontier implements DepotSource.Owner {
     return source(depot).joined();
   }
 
-  Roster roster() {
+  @Override
+  public Roster roster() {
     if (roster == null) {
       roster = new Roster(sources.keySet());
     }
@@ -426,13 +464,13 @@ final class Frontier implements DepotSource.Owner {
         stream,
         source ->
             !source.isOutOfReach()
-                && (!source.hasSealed() || source.progress().isFarBehind(program)));
+                && (!source.hasSealed() || source.progress().isFarBehind(orderedAs(program))));
   }
 
   /** Whether these terms would stop some depot that has not closed for ever. */
   boolean stopsAnyDepot(long program, Map<Long, Long> stopsByStream) {
     return sources.values().stream()
-        .map(source -> source.coverage().of(program))
+        .map(source -> source.coverage().of(orderedAs(program)))
         .anyMatch(reach -> isPast(reach, stopsByStream));
   }
 
@@ -457,7 +495,7 @@ final class Frontier implements DepotSource.Owner {
         sources.values().stream()
             .filter(among)
             .filter(source -> !cuts().isWrittenOff(source.depot()))
-            .mapToLong(source -> source.coverage().of(program).mark(stream).through())
+            .mapToLong(source -> source.coverage().of(orderedAs(program)).mark(stream).through())
             .min()
             .orElse(Time.FOR_EVER);
     Cut cut = cuts.of(program);
@@ -487,7 +525,7 @@ final class Frontier implements DepotSource.Owner {
           programs.isEmpty()
               ? Long.MAX_VALUE
               : Math.min(
-                  source.coverage().least(programs.size()), rows.leastPosition(source.depot()));
+                  source.coverage().least(ordered.size()), rows.leastPosition(source.depot()));
       vouchers.add(() -> source.vouchFor(new Saved(version, least)));
     }
     return () -> vouchers.forEach(Runnable::run);
@@ -496,6 +534,8 @@ final class Frontier implements DepotSource.Owner {
   /** Before it follows. */
   void restore(In in) {
     programs = ProgramSet.read(in);
+    ordered = programs.union(STORE_READERS);
+    isRestored = true;
     for (int left = in.index(); left > 0; left--) {
       enrol(in.text()).progress().restore(Coverage.read(in));
     }

@@ -26,6 +26,9 @@ final class FurthestPoints {
   /** Long enough to keep the write out of the way of the answers to a close. */
   private static final long SAVE_DELAY_MILLIS = 100;
 
+  /** The points of a close are written as they come, so that its answers wait only for the last. */
+  private static final int MOST_UNSAVED = 64;
+
   /** A task that waits until the points of so many closes and tuples are durable. */
   private record Waiter(long urgent, Runnable task) {}
 
@@ -52,6 +55,9 @@ final class FurthestPoints {
       highest.put(depot, point.position());
       unsaved.put(depot, point);
       saving.within(SAVE_DELAY_MILLIS);
+    }
+    if (unsaved.size() >= MOST_UNSAVED) {
+      save();
     }
   }
 

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Neighbours {
 
+  /** Is told when some stage here may be given a further cut. */
+  interface Listener {
+    /** {@code isLast} if a shard has finished a close of every depot. */
+    void moved(boolean isLast);
+  }
+
   /** {@code unnamed} are the programs that run here, and of which it says nothing. */
   private record Heard(Finished statement, ProgramSet unnamed) {}
 
@@ -53,7 +59,7 @@ final class Neighbours {
     }
   }
 
-  void sealed(TwinName twin, In in) {
+  void sealed(TwinName twin, In in, Listener listener) {
     Heard last = heard.get(twin);
     Finished statement =
         Finished.read(in, founders, last == null ? Finished.NOTHING : last.statement);
@@ -62,7 +68,16 @@ final class Neighbours {
             ? new Heard(statement, last.unnamed)
             : note(statement);
     heard.put(twin, now);
+    Mostly<StageCuts> before = byShard.get(twin.shard());
     learn(twin.shard(), now);
+    Mostly<StageCuts> after = byShard.get(twin.shard());
+    // Mostly the shard's other twin has said the same already.
+    if (before
+        .combine(after, (then, since) -> then.agreesThrough(lastFeeder, since))
+        .values()
+        .contains(false)) {
+      listener.moved(!Present.of(before.values()).equals(Present.of(after.values())));
+    }
   }
 
   /** The cuts under which each stage has been given all its tuples. */

@@ -2,6 +2,9 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.arrange.RowIntake;
@@ -32,22 +35,33 @@ final class ProgramCuts {
 
   private final DepotSource.Context context;
   private final Collection<DepotSource> sources;
-  private final Supplier<Roster> roster;
+  private final Supplier<ProgramSet> storeReaders;
+  private final SlowestCloses slowest;
   private final DepotCuts ofPrograms;
   private final DepotCuts ofRows;
   private final Alarm historyDue;
   private final Set<String> writtenOff = new HashSet<>();
   private @Nullable Mostly<Cut> cuts;
   private boolean old;
+  private boolean hasLastClose;
   private boolean releasedHistory;
   private long historyRestMillis;
 
   /** {@code sources} is a live view, in the order of the roster. */
   ProgramCuts(
-      DepotSource.Context context, Collection<DepotSource> sources, Supplier<Roster> roster) {
+      DepotSource.Context context,
+      Collection<DepotSource> sources,
+      Supplier<ProgramSet> storeReaders) {
     this.context = context;
     this.sources = sources;
-    this.roster = roster;
+    this.storeReaders = storeReaders;
+    slowest =
+        new SlowestCloses(
+            context::streams,
+            () ->
+                sources.stream()
+                    .filter(source -> !isWrittenOff(source.depot()))
+                    .map(source -> source.coverage().usual()));
     ofPrograms = new DepotCuts(context::streams);
     ofRows = new DepotCuts(context::streams);
     historyDue = new Alarm(context.host().clock(), this::releaseHistory);
@@ -55,12 +69,13 @@ final class ProgramCuts {
 
   Mostly<Cut> current() {
     if (cuts == null || old) {
-      Roster depots = roster.get();
+      Roster depots = context.owner().roster();
       RowIntake rows = context.rows();
       var lost = new BitSet();
       writtenOff.forEach(depot -> lost.set(depots.indexOf(depot)));
       Mostly<Cut> made =
           ofPrograms.of(depots, sources.stream().map(this::coverageOf).toList(), lost);
+      made = withStoreReaders(made);
       if (!rows.isEmpty()) {
         made =
             rows.restrict(
@@ -73,11 +88,26 @@ final class ProgramCuts {
     return cuts;
   }
 
+  private Mostly<Cut> withStoreReaders(Mostly<Cut> ofOrdered) {
+    if (!ofOrdered.listed().has(Order.STORE_READERS)) {
+      return ofOrdered;
+    }
+    Cut theirs = ofOrdered.of(Order.STORE_READERS);
+    return ofOrdered
+        .with(ProgramSet.of(List.of(Order.STORE_READERS)), _ -> null)
+        .with(storeReaders.get(), _ -> theirs);
+  }
+
   /**
    * As of the last {@link #current}, since making them anew after each seal would cost too much.
    */
   Cut of(long program) {
     return (cuts == null ? current() : cuts).of(program);
+  }
+
+  /** A seal is about to move a depot's usual place past some close. */
+  void marked(Reach before, Reach after) {
+    hasLastClose |= slowest.areMovedBy(before, after);
   }
 
   /** A seal has taken effect. {@code onlyHistory} if no live answer awaits it. */
@@ -88,13 +118,15 @@ final class ProgramCuts {
       historyDue.within(
           Math.max(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI, historyRestMillis));
     } else {
-      context.receiver().moved();
+      context.receiver().moved(hasLastClose);
     }
+    hasLastClose = false;
   }
 
   /** The programs or the depots have changed, so the last cuts must not be used again. */
   void discard() {
     cuts = null;
+    slowest.forget();
     context.rows().releaseHistory();
   }
 
@@ -123,7 +155,7 @@ final class ProgramCuts {
     context.rows().releaseHistory();
     releasedHistory = true;
     old = true;
-    context.receiver().moved();
+    context.receiver().moved(false);
   }
 
   /** Every later program is listed at a depot that is written off, to no purpose. */

@@ -5,19 +5,26 @@ import dev.tallymark.node.link.RowOrder.Wanted;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The programs and arrangements that a twin wants every depot to feed, at one moment. */
 final class Subscriptions {
   static final Subscriptions NONE = new Subscriptions(0, ProgramSet.NONE, List.of());
 
-  /** {@code rows} are the arrangements that are new, or are wanted otherwise. */
-  record Changes(ProgramSet added, ProgramSet removed, List<Wanted> rows, ProgramSet removedRows) {
+  /**
+   * What an amendment has to say.
+   *
+   * @param rows the arrangements that are new, or are wanted otherwise
+   * @param changesWork false if a depot would only charge the same rows to other readers
+   */
+  record Changes(
+      ProgramSet added,
+      ProgramSet removed,
+      List<Wanted> rows,
+      ProgramSet removedRows,
+      boolean changesWork) {
     static final Changes NONE =
-        new Changes(ProgramSet.NONE, ProgramSet.NONE, List.of(), ProgramSet.NONE);
+        new Changes(ProgramSet.NONE, ProgramSet.NONE, List.of(), ProgramSet.NONE, false);
   }
-
-  private record Comparison(long number, Changes changes) {}
 
   private record Difference(long olderNumber, long arrangement) {}
 
@@ -26,8 +33,8 @@ final class Subscriptions {
   private final ProgramSet programs;
   private final List<Wanted> rows;
 
-  /** Nearly all depots ask for the same one. */
-  private @Nullable Comparison last;
+  /** By the number of the older one. Hundreds of depots ask for the same few. */
+  private final Map<Long, Changes> comparisons = new HashMap<>();
 
   private Subscriptions(long number, ProgramSet programs, List<Wanted> rows) {
     this.number = number;
@@ -71,10 +78,7 @@ final class Subscriptions {
     if (older.number == number) {
       return Changes.NONE;
     }
-    if (last == null || last.number != older.number) {
-      last = new Comparison(older.number, compare(older));
-    }
-    return last.changes;
+    return comparisons.computeIfAbsent(older.number, _ -> compare(older));
   }
 
   private Changes compare(Subscriptions older) {
@@ -84,11 +88,15 @@ final class Subscriptions {
         rows.stream()
             .filter(now -> !(before.get(now.id()) instanceof Wanted then && then.serves(now)))
             .toList();
+    boolean hasOtherRows =
+        changed.stream()
+            .anyMatch(now -> !(before.get(now.id()) instanceof Wanted then && then.hasRowsOf(now)));
     rows.forEach(wanted -> before.remove(wanted.id()));
     return new Changes(
         programs.without(older.programs),
         older.programs.without(programs),
         changed,
-        ProgramSet.of(before.keySet()));
+        ProgramSet.of(before.keySet()),
+        hasOtherRows || !before.isEmpty() || !programs.equals(older.programs));
   }
 }

@@ -67,22 +67,6 @@ import org.slf4j.LoggerFactory;
 public final class Twin {
   private static final Logger LOG = LoggerFactory.getLogger(Twin.class);
 
-  /** Hundreds of seals come at once, and one cut can serve for many of them. */
-  private static final long CUT_MILLIS = 2;
-
-  /**
-   * When many programs are at places of their own, cuts are dear, and then they are spaced more.
-   */
-  private static final int CUT_REST = 4;
-
-  /** Only many backfills make a cut take longer than this. The excess is spaced further still. */
-  private static final long USUAL_CUT_MILLIS = 15;
-
-  private static final int EXCESS_REST = 12;
-
-  /** A cut that took longer than this allows for was held up by a pause, and was not that dear. */
-  private static final long LONGEST_CUT_REST_MILLIS = 2_000;
-
   private static final long HEARTBEAT_MILLIS = 1_000;
 
   /** A twin with no programs repeats itself to its peers only at one heartbeat in so many. */
@@ -106,7 +90,7 @@ public final class Twin {
   private final Neighbours neighbours;
   private final Statements statements;
   private final EstablishedPrograms established = new EstablishedPrograms();
-  private final Spacing showings = new Spacing();
+  private final CutSchedule cutSchedule = new CutSchedule();
   private final Spacing statings = new Spacing();
   private final Frontier frontier;
   private final Inbox inbox;
@@ -140,9 +124,6 @@ public final class Twin {
 
   private ProgramSet programs = ProgramSet.NONE;
 
-  private boolean sealsMoved = true;
-  private long cutDue;
-  private long earliestCut;
   private long beats;
   private boolean caughtUp;
   private int beatsBehind;
@@ -313,7 +294,7 @@ public final class Twin {
     inbox.listenTo(outboxes.leadToShards() ? fleet.shards() : List.of());
     fence.follow(fleet);
     saveClosesAhead();
-    moved();
+    moved(false);
   }
 
   /** It will be given a newer fleet at that time, by the steady clock. */
@@ -529,7 +510,7 @@ public final class Twin {
   private void turn() {
     boolean admitted = intake.admit();
     boolean wasAtRest = evaluations.areAtRest();
-    if (sealsMoved && now() >= cutDue) {
+    if (cutSchedule.isOwed() && now() >= cutSchedule.due()) {
       makeCuts();
     }
     boolean more =
@@ -551,7 +532,7 @@ public final class Twin {
       reorder();
     }
     state(more);
-    if (atRest && !sealsMoved) {
+    if (atRest && !cutSchedule.isOwed()) {
       frontier.traceDecided();
     }
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
@@ -562,39 +543,27 @@ public final class Twin {
     if (intake.endTurn() || admitted || (atRest && !wasAtRest && intake.hasWaiting())) {
       turn.within(0);
     }
-    if (!atRest && !more) {
-      turn.within(sealsMoved ? CUT_MILLIS : CROWDED_MILLIS);
-    } else if (!atRest || sealsMoved) {
-      turn.by(atRest ? cutDue : now());
+    if (!atRest) {
+      turn.within(more ? 0 : CROWDED_MILLIS);
+    }
+    if (cutSchedule.isOwed()) {
+      turn.by(cutSchedule.due());
     }
   }
 
-  /** Showing cuts to thousands of programs is dearer than making them, so not all are shown. */
   private void makeCuts() {
     long start = now();
     frontier.remarks().suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
-    var inputs = neighbours.inputs(frontier.cuts().current());
-    long made = now();
-    if (made >= showings.due(evaluations.areUrgent(inputs))) {
-      sealsMoved = false;
-      evaluations.sealed(inputs);
-      notary.retry();
-      frontier.cuts().took(now() - start);
-      showings.done(now(), Math.max(0, restAfterCut(now() - made - 1)));
-    }
-    earliestCut = now() + Math.max(CUT_MILLIS, restAfterCut(made - start - 1));
-    cutDue = sealsMoved ? Math.max(earliestCut, showings.due(false)) : earliestCut;
+    evaluations.sealed(neighbours.inputs(frontier.cuts().current()));
+    notary.retry();
+    frontier.cuts().took(now() - start);
+    cutSchedule.made(start, now(), frontier.roster().size());
   }
 
   /** Only a program at rest can be saved, so one that is stuck goes on for a checkpoint (I6). */
   private boolean awaitsDisclosure(long program) {
     return undisclosed.isFullFor(program)
         && !(undisclosed.isStuckFor(program) && checkpoints.isHeldUpBy(program));
-  }
-
-  private static long restAfterCut(long millis) {
-    return Math.min(CUT_REST * millis, LONGEST_CUT_REST_MILLIS)
-        + Math.clamp(EXCESS_REST * (millis - USUAL_CUT_MILLIS), 0, HEARTBEAT_MILLIS);
   }
 
   private void send(Planned planned, Item.Derived item) {
@@ -618,7 +587,7 @@ public final class Twin {
   private void state(boolean busy) {
     boolean catchesUp =
         !caughtUp
-            && !sealsMoved
+            && !cutSchedule.isOwed()
             && evaluations.areSettled()
             && frontier.refusals().isEmpty()
             && frontier.status().isCurrent(this::mayStayBehind);
@@ -766,10 +735,9 @@ public final class Twin {
     return evaluations.take(items);
   }
 
-  private void moved() {
-    sealsMoved = true;
-    cutDue = earliestCut;
-    turn.by(cutDue);
+  private void moved(boolean isLast) {
+    cutSchedule.sealed(isLast, now());
+    turn.by(cutSchedule.due());
   }
 
   private void takeFromDepot(List<Item> items) {
@@ -908,8 +876,7 @@ public final class Twin {
 
     @Override
     public boolean readsOnlyArrangements(long program) {
-      var outline = evaluations.get(program).orElseThrow().planned().outline();
-      return outline.extracts().isEmpty() && outline.remainder().isEmpty();
+      return evaluations.get(program).orElseThrow().planned().outline().isEmpty();
     }
 
     @Override
@@ -923,9 +890,9 @@ public final class Twin {
     }
 
     @Override
-    public void moved() {
+    public void moved(boolean isLast) {
       checkpoints.touch();
-      Twin.this.moved();
+      Twin.this.moved(isLast);
     }
 
     @Override
@@ -942,8 +909,7 @@ public final class Twin {
 
     @Override
     public void sealed(int sender, String node, In statement) {
-      neighbours.sealed(new TwinName(sender, node), statement);
-      Twin.this.moved();
+      neighbours.sealed(new TwinName(sender, node), statement, Twin.this::moved);
     }
 
     @Override

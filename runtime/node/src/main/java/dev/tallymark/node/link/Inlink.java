@@ -101,6 +101,11 @@ public final class Inlink implements Link {
     heardAt = host.clock().steadyMillis();
   }
 
+  /** The sender has repeated or asked about a message that still waits to be received. */
+  public void busy(String from, Forward.InFlow repeat) {
+    say(from, new Reply.Busy(repeat.flow()));
+  }
+
   public void receive(String from, Forward message) {
     heard();
     switch (message) {

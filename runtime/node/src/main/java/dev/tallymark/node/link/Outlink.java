@@ -89,6 +89,9 @@ public final class Outlink implements Link {
     switch (reply) {
       case Reply.Open open -> open(open);
       case Reply.Amend amend -> amend(amend);
+      case Reply.Busy(var flow) when serving != null && serving.flow.name().equals(flow) ->
+          serving.flow.heardBusy(now());
+      case Reply.Busy _ -> {}
       case Reply.Durable durable ->
           saved = durable.question() == question ? durable.saved() : saved;
       case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) ->

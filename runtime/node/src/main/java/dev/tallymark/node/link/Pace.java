@@ -33,6 +33,15 @@ public record Pace(
     return new Pace(stops, byStream, other);
   }
 
+  /** Without the stops of any other programs. */
+  public Pace retain(ProgramSet programs) {
+    var kept = new TreeMap<>(stops);
+    var keptByStream = new TreeMap<>(byStream);
+    kept.keySet().retainAll(programs);
+    keptByStream.keySet().retainAll(programs);
+    return new Pace(kept, keptByStream, rows);
+  }
+
   public boolean stopsProgramsAs(Pace other) {
     return stops.equals(other.stops) && byStream.equals(other.byStream);
   }

@@ -5,6 +5,7 @@ import dev.tallymark.seal.Out;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.RandomAccess;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -38,8 +39,23 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
     for (long id : programs) {
       ids[count++] = id;
     }
+    return ofUnsorted(ids);
+  }
+
+  /** Far quicker than a {@link #union} for each of many sets. */
+  public static ProgramSet unionOf(List<ProgramSet> sets) {
+    long[] ids = new long[sets.stream().mapToInt(ProgramSet::size).sum()];
+    int count = 0;
+    for (ProgramSet set : sets) {
+      System.arraycopy(set.ids, 0, ids, count, set.size());
+      count += set.size();
+    }
+    return ofUnsorted(ids);
+  }
+
+  private static ProgramSet ofUnsorted(long[] ids) {
     Arrays.sort(ids);
-    count = 0;
+    int count = 0;
     for (long id : ids) {
       if (count == 0 || ids[count - 1] != id) {
         ids[count++] = id;

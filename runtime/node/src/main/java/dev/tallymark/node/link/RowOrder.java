@@ -50,8 +50,13 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
 
     /** Whether a flow that has this need not hear of the newer one. */
     public boolean serves(Wanted newer) {
+      return hasRowsOf(newer) && readers.equals(newer.readers);
+    }
+
+    /** The same, whoever reads them. */
+    public boolean hasRowsOf(Wanted newer) {
       return since <= newer.since
-          && equals(new Wanted(newer.id, newer.spec, newer.selection, since, newer.readers));
+          && equals(new Wanted(newer.id, newer.spec, newer.selection, since, readers));
     }
 
     private void write(Out out) {

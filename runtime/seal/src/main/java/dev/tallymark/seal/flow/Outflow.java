@@ -23,6 +23,9 @@ public final class Outflow {
   private static final long MAX_RETRY_MILLIS = 1_000;
   private static final long WARY_MILLIS = 10_000;
 
+  /** Shorter than any receiver's patience with a silent sender. */
+  private static final long BUSY_MILLIS = 3_000;
+
   private static final class Sent {
     final Forward.Data data;
     long at;
@@ -51,6 +54,7 @@ public final class Outflow {
   private int unanswered;
   private long roundTrip = MIN_RETRY_MILLIS / 2;
   private long waryUntil = Long.MIN_VALUE;
+  private long busyUntil = Long.MIN_VALUE;
 
   public Outflow(FlowName name, Consumer<Forward> wire) {
     this.name = name;
@@ -106,6 +110,10 @@ public final class Outflow {
     Invariant.check(
         ack.held() <= count && ack.serial() <= serial, "only what was sent is acknowledged");
     unanswered = 0;
+    if (ack.serial() > acknowledgedSerial
+        || (!inFlight.isEmpty() && inFlight.getFirst().data.number() <= ack.held())) {
+      busyUntil = Long.MIN_VALUE;
+    }
     acknowledgedSerial = Math.max(acknowledgedSerial, ack.serial());
     credit = ack.credit();
     terms = ack.terms();
@@ -123,6 +131,12 @@ public final class Outflow {
     transmit(now);
   }
 
+  /** The receiver has messages of this flow in a queue, so repeats are useless until that moves. */
+  public void heardBusy(long now) {
+    unanswered = 0;
+    busyUntil = isSettled() ? busyUntil : now + BUSY_MILLIS;
+  }
+
   /** When to call {@link #repeat}; {@code Long.MAX_VALUE} if everything is acknowledged. */
   public long due() {
     if (isSettled()) {
@@ -132,7 +146,8 @@ public final class Outflow {
     long retry =
         Math.clamp(2 * roundTrip, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)
             << Math.min(unanswered / 2, 4);
-    return askedAt + (urgent ? Math.min(retry, MAX_RETRY_MILLIS) : CALM_MILLIS);
+    return Math.max(
+        busyUntil, askedAt + (urgent ? Math.min(retry, MAX_RETRY_MILLIS) : CALM_MILLIS));
   }
 
   public void repeat(long now) {

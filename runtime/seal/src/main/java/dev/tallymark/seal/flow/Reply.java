@@ -24,6 +24,9 @@ public sealed interface Reply {
   /** "Change what this flow brings me." They count from 1, and each waits for the last's seal. */
   record Amend(FlowName flow, long number, byte[] change) implements Reply {}
 
+  /** "What you have repeated is here, and waits its turn." */
+  record Busy(FlowName flow) implements Reply {}
+
   /** "This much is on my disk, and I will not ask for it again unless I lose that." */
   record Durable(long question, byte[] saved) implements Reply {}
 
@@ -31,6 +34,7 @@ public sealed interface Reply {
     switch (this) {
       case Durable(long question, byte[] saved) -> out.octet(2).fixed(question).bytes(saved);
       case Open(long half, byte[] have) -> out.octet(0).fixed(half).bytes(have);
+      case Busy(var flow) -> flow.write(out.octet(4));
       case Amend(var flow, long number, byte[] change) -> {
         flow.write(out.octet(3));
         out.natural(number).bytes(change);
@@ -59,6 +63,7 @@ public sealed interface Reply {
               in.bytes());
       case 2 -> new Durable(in.fixed(), in.bytes());
       case 3 -> new Amend(FlowName.read(in), in.natural(), in.bytes());
+      case 4 -> new Busy(FlowName.read(in));
       default -> throw new In.Malformed("not a receiver's message");
     };
   }

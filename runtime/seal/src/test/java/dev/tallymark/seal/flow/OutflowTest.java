@@ -1,0 +1,41 @@
+package dev.tallymark.seal.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutflowTest {
+  private static final FlowName NAME = new FlowName(1, 2);
+
+  private final List<Forward> sent = new ArrayList<>();
+  private final Outflow flow = new Outflow(NAME, sent::add);
+
+  @Test
+  void aSealThatWaitsAtTheReceiverIsSeldomRepeated() {
+    flow.seal(new byte[1], 0);
+    for (long now = 0; now < 10_000; now++) {
+      if (now >= flow.due()) {
+        flow.repeat(now);
+        flow.heardBusy(now);
+        flow.receive(ackOfSeal(0), now); // as a greeting would draw
+      }
+    }
+    assertThat(sent).hasSizeBetween(3, 5);
+  }
+
+  @Test
+  void onceTheQueueHasMovedALostSealIsRepeatedSoon() {
+    flow.seal(new byte[1], 0);
+    flow.heardBusy(100);
+    flow.seal(new byte[2], 110);
+    flow.receive(ackOfSeal(1), 120);
+
+    assertThat(flow.due()).isLessThan(300);
+  }
+
+  private static Reply.Ack ackOfSeal(long serial) {
+    return new Reply.Ack(NAME, 0, serial, List.of(), true, new byte[0]);
+  }
+}
