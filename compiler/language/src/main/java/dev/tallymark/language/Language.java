@@ -8,10 +8,12 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.declare.Declarations;
 import dev.tallymark.language.declare.Directives;
+import dev.tallymark.language.declare.Lateness;
 import dev.tallymark.language.declare.Schemas;
 import dev.tallymark.language.link.Imports;
 import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.rules.Clauses;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.language.text.Findings;
@@ -68,6 +70,7 @@ public final class Language {
             .map(Directive::relation)
             .distinct()
             .toList();
-    return new Program(schema, lowered.relations(), lowered.rules(), outputs, directives);
+    var written = new Program(schema, lowered.relations(), lowered.rules(), outputs, directives);
+    return LateUnions.expand(written, Lateness.check(tree, written, findings));
   }
 }

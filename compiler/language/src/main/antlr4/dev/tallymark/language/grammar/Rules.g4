@@ -32,6 +32,7 @@ statement
   | kind=(INPUT | OUTPUT | PRINTSIZE) IDENT (',' IDENT)*
     ('(' (option (',' option)*)? ')')?                                          # io
   | IMPORT IDENT (',' IDENT)*                                                   # imports
+  | LATE (IDENT (',' IDENT)*)? constant?                                        # late
   | PRAGMA STRING STRING?                                                       # pragma
   | PLAN order (',' order)*                                                     # plan
   | head (',' head)* ('<=' subsumer=atom)? (':-' body)? '.'                     # clause
@@ -90,6 +91,8 @@ INPUT : '.input' {wordEnds()}? ;
 OUTPUT : '.output' {wordEnds()}? ;
 PRINTSIZE : '.printsize' {wordEnds()}? ;
 IMPORT : '.import' {wordEnds() && _input.LA(1) != '{'}? ;
+// `.late{` is the end of one rule and the head of the next.
+LATE : '.late' {wordEnds() && _input.LA(1) != '{'}? ;
 PRAGMA : '.pragma' {wordEnds()}? ;
 PLAN : '.plan' {wordEnds()}? ;
 

@@ -3,6 +3,7 @@ package dev.tallymark.language.core;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  *     companion. A stream's position here is its number on disk and on the wire.
  * @param types the primitive behind each name that the schema declares with {@code .type}
  * @param layouts by relation. Those with no default and no added column may be left out.
+ * @param lateness in milliseconds, for each stream that is declared {@code late}
  * @param revision how often it has been added to since the fleet was founded
  */
 public record Schema(
@@ -19,12 +21,41 @@ public record Schema(
     List<Relation> statics,
     Map<String, Type> types,
     Map<String, ColumnLayout> layouts,
+    Map<String, Long> lateness,
     int revision) {
+  private static final String COMPANION_SUFFIX = "_late";
+
   public static final Schema EMPTY = new Schema(List.of(), List.of());
 
   /** A schema with no types of its own. */
   public Schema(List<Relation> streams, List<Relation> statics) {
-    this(streams, statics, Map.of(), Map.of(), 0);
+    this(streams, statics, Map.of(), Map.of(), Map.of(), 0);
+  }
+
+  /** The name of the stream that holds this one's late facts. */
+  public static String companionOf(String stream) {
+    return stream + COMPANION_SUFFIX;
+  }
+
+  /** The stream whose late facts this one holds. Empty unless it is a companion. */
+  public Optional<Relation> sourceOf(String companion) {
+    int number = streamNumber(companion);
+    return number % 2 == 1 ? Optional.of(streams.get(number - 1)) : Optional.empty();
+  }
+
+  /** The column of a companion that has the clock of its source, or -1 for any other relation. */
+  public int ownClockOf(Relation companion) {
+    return sourceOf(companion.name())
+        .map(source -> source.columns().get(source.indexOf(Column.Role.CLOCK)).name())
+        .map(clock -> companion.columnNames().indexOf(clock))
+        .orElse(-1);
+  }
+
+  /** Empty unless the stream is declared {@code late}. */
+  public OptionalLong latenessOf(int stream) {
+    return lateness.get(streams.get(stream).name()) instanceof Long millis
+        ? OptionalLong.of(millis)
+        : OptionalLong.empty();
   }
 
   /** The number of the stream, or -1. */

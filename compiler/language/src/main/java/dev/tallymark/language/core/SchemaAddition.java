@@ -14,12 +14,14 @@ import java.util.TreeMap;
  * What one revision of a schema adds to the one before, by name.
  *
  * @param relations the new relations with all their columns, and the others with their new ones
+ * @param lateStreams the streams, old or new, that are declared {@code late} from now on
  */
-public record SchemaAddition(List<String> types, List<Columns> relations) {
+public record SchemaAddition(
+    List<String> types, List<Columns> relations, List<String> lateStreams) {
   public record Columns(String relation, List<String> names) {}
 
   public boolean isEmpty() {
-    return types.isEmpty() && relations.isEmpty();
+    return types.isEmpty() && relations.isEmpty() && lateStreams.isEmpty();
   }
 
   /**
@@ -45,11 +47,14 @@ public record SchemaAddition(List<String> types, List<Columns> relations) {
     }
     var named = new HashMap<>(before.types());
     types.forEach(name -> named.put(name, requireNonNull(declared.types().get(name))));
+    var lateness = new HashMap<>(before.lateness());
+    lateStreams.forEach(name -> lateness.put(name, requireNonNull(declared.lateness().get(name))));
     return new Schema(
         List.copyOf(streams),
         List.copyOf(statics),
         Map.copyOf(named),
         Map.copyOf(layouts),
+        Map.copyOf(lateness),
         before.revision() + 1);
   }
 

@@ -72,7 +72,12 @@ public final class SchemaComparison {
             .filter(name -> !current.types().containsKey(name))
             .sorted()
             .toList();
-    return new SchemaAddition(types, List.copyOf(relations));
+    List<String> lateStreams =
+        wanted.lateness().keySet().stream()
+            .filter(name -> !current.lateness().containsKey(name))
+            .sorted()
+            .toList();
+    return new SchemaAddition(types, List.copyOf(relations), lateStreams);
   }
 
   private void checkType(String name, Type primitive) {
@@ -91,6 +96,18 @@ public final class SchemaComparison {
     if (!next.kind().equals(old.kind())) {
       refuse(name + " has another kind or `offsite` limit than before", next.span());
       return;
+    }
+    if (current.lateness().get(old.name()) instanceof Long millis
+        && !millis.equals(wanted.lateness().get(old.name()))) {
+      findings.add(
+          Diagnostic.error(
+                  "schema-change",
+                  "the `late` of " + name + " cannot be changed or removed",
+                  next.span(),
+                  "")
+              .help(
+                  "leave it as it is. A program can state another, as in `.late %s 15m`"
+                      .formatted(old.name())));
     }
     ColumnLayout before = current.layout(old);
     ColumnLayout after = wanted.layout(next);
@@ -130,6 +147,6 @@ public final class SchemaComparison {
     findings.add(
         Diagnostic.error("schema-change", message, span, "")
             .help(
-                "send the whole schema as it is, with only streams, static relations and columns added"));
+                "send the whole schema as it is, with only streams, static relations, columns and `late` added"));
   }
 }

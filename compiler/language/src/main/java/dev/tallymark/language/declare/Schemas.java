@@ -36,12 +36,18 @@ public final class Schemas {
     var declarations = new Declarations(tree, Schema.EMPTY, findings);
     var streams = new ArrayList<Relation>();
     var statics = new ArrayList<Relation>();
+    var lateness = new HashMap<String, Long>();
     for (Statement statement : tree.statements()) {
       switch (statement) {
-        case Statement.Declaration d when d.keyword() == Statement.Keyword.STREAM ->
-            declarations
-                .add(d, new Relation.Stream(d.offsite()))
-                .ifPresent(s -> streams.add(checked(withDefaults(s.relation(), d), d)));
+        case Statement.Declaration d when d.keyword() == Statement.Keyword.STREAM -> {
+          declarations
+              .add(d, new Relation.Stream(d.offsite()))
+              .ifPresent(s -> streams.add(checked(withDefaults(s.relation(), d), d)));
+          if (d.late().isPresent()) {
+            Lateness.checkLength(d.late().getAsLong(), d.name().span(), findings);
+            lateness.put(d.name().text(), d.late().getAsLong());
+          }
+        }
         case Statement.Declaration d when d.keyword() == Statement.Keyword.STATIC ->
             declarations
                 .add(d, new Relation.Static())
@@ -82,6 +88,7 @@ public final class Schemas {
         List.copyOf(statics),
         declarations.types(),
         Map.copyOf(layouts),
+        Map.copyOf(lateness),
         0);
   }
 
@@ -190,6 +197,6 @@ public final class Schemas {
     }
     columns.add(new Column(RECORDED, Type.TIME, Column.Role.CLOCK));
     return new Relation(
-        stream.name() + "_late", List.copyOf(columns), stream.kind(), stream.span());
+        Schema.companionOf(stream.name()), List.copyOf(columns), stream.kind(), stream.span());
   }
 }

@@ -14,9 +14,11 @@ import dev.tallymark.language.text.Limits;
 import dev.tallymark.language.text.Refusal;
 import dev.tallymark.language.text.Spelling;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.antlr.v4.runtime.Token;
@@ -36,6 +38,8 @@ final class Statements {
   private static final List<String> ROLES = List.of("owner", "clock", "private", "blinded");
 
   private static final String OFFSITE = "offsite";
+  private static final String LATE = "late";
+  private static final List<String> LIMITS = List.of(OFFSITE, LATE);
 
   private final Places places;
 
@@ -57,6 +61,7 @@ final class Statements {
           c.IDENT().stream()
               .<Statement>map(name -> new Statement.Import(places.name(name), span))
               .toList();
+      case RulesParser.LateContext c -> late(c);
       case RulesParser.ClauseContext c -> List.of(clause(c));
       default -> List.of(); // .plan and .pragma
     };
@@ -67,11 +72,11 @@ final class Statements {
         Statement.Keyword.valueOf(node.kind.getText().substring(1).toUpperCase(Locale.ROOT));
     var columns = node.column().stream().map(this::column).toList();
     var directives = new LinkedHashSet<Directive.Kind>();
-    var offsite = OptionalLong.empty();
+    var limits = new HashMap<String, OptionalLong>();
     for (var hint : node.hint()) {
       Name word = places.name(hint.IDENT());
-      if (word.text().equals(OFFSITE) || hint.DURATION() != null) {
-        offsite = OptionalLong.of(offsite(hint, keyword, offsite.isPresent()));
+      if (LIMITS.contains(word.text()) || hint.DURATION() != null) {
+        addLimit(hint, keyword, limits);
         continue;
       }
       switch (word.text()) {
@@ -82,34 +87,63 @@ final class Statements {
         default -> expect(word, "qualifier", HINTS);
       }
     }
+    OptionalLong offsite = limits.getOrDefault(OFFSITE, OptionalLong.empty());
+    OptionalLong late = limits.getOrDefault(LATE, OptionalLong.empty());
     var statements = new ArrayList<Statement>();
     for (var ident : node.IDENT()) {
       Name name = places.name(ident);
-      statements.add(new Statement.Declaration(keyword, name, columns, offsite, places.of(node)));
+      statements.add(
+          new Statement.Declaration(keyword, name, columns, offsite, late, places.of(node)));
       directives.forEach(k -> statements.add(new Statement.Io(k, name, List.of(), name.span())));
     }
     return statements;
   }
 
-  private long offsite(RulesParser.HintContext hint, Statement.Keyword keyword, boolean repeated) {
+  /** Takes {@code offsite 3d} or {@code late 6h}. */
+  private void addLimit(
+      RulesParser.HintContext hint, Statement.Keyword keyword, Map<String, OptionalLong> limits) {
     Span span = places.of(hint);
-    expect(places.name(hint.IDENT()), "limit", List.of(OFFSITE));
+    Name word = places.name(hint.IDENT());
+    expect(word, "limit", LIMITS);
+    boolean isOffsite = word.text().equals(OFFSITE);
     if (keyword != Statement.Keyword.STREAM) {
+      String limit = isOffsite ? "an `offsite` limit" : "a `late` limit";
       throw new Refusal(
-          Diagnostic.error(
-                  "misplaced", "only a stream has an `offsite` limit", span, "not a stream")
-              .help("remove it"));
+          Diagnostic.error("misplaced", "only a stream has " + limit, span, "not a stream")
+              .help(isOffsite ? "remove it" : "remove it. A program writes `.late scan 6h`"));
     }
+    boolean repeated = limits.containsKey(word.text());
     if (hint.DURATION() == null || repeated) {
       throw new Refusal(
           Diagnostic.error(
                   "schema",
-                  "`offsite` takes one duration",
+                  "`" + word.text() + "` takes one duration",
                   span,
                   repeated ? "a second one" : "has none")
-              .help("write it once, as in `offsite 3d`"));
+              .help("write it once, as in `" + (isOffsite ? "offsite 3d" : "late 6h") + "`"));
     }
-    return Constants.millis(places.of(hint.DURATION().getSymbol()));
+    limits.put(
+        word.text(), OptionalLong.of(Constants.millis(places.of(hint.DURATION().getSymbol()))));
+  }
+
+  private List<Statement> late(RulesParser.LateContext node) {
+    Span span = places.of(node);
+    RulesParser.ConstantContext length = node.constant();
+    if (node.IDENT().isEmpty()
+        || length == null
+        || length.minus != null
+        || length.value.getType() != RulesLexer.DURATION) {
+      String stream = node.IDENT().isEmpty() ? "scan" : node.IDENT(0).getText();
+      throw new Refusal(
+          SyntaxErrors.error("`.late` takes a stream and a duration", span, "here")
+              .help(
+                  "write `.late %s 15m`, or `.late %s 0s` to leave late facts out"
+                      .formatted(stream, stream)));
+    }
+    long millis = Constants.millis(places.of(length.value));
+    return node.IDENT().stream()
+        .<Statement>map(stream -> new Statement.Late(places.name(stream), millis, span))
+        .toList();
   }
 
   private Statement.Attribute column(RulesParser.ColumnContext node) {

@@ -86,7 +86,7 @@ public final class ShortSums {
         Diagnostic.error(
                 "uncounted-wildcard",
                 "this `%s` would count rows of `%s` once if they differ only in the columns left out"
-                    .formatted(word, blamed.relation()),
+                    .formatted(word, LateUnions.writtenName(blamed.relation())),
                 blamed.span(),
                 "two rows with equal values count as one")
             .note(
@@ -150,7 +150,7 @@ public final class ShortSums {
         fields.add(column + ": _" + column + (taken.contains("_" + column) ? "2" : ""));
       }
     }
-    return atom.relation() + "{..., " + String.join(", ", fields) + "}";
+    return LateUnions.writtenName(atom.relation()) + "{..., " + String.join(", ", fields) + "}";
   }
 
   private String writtenVariables() {

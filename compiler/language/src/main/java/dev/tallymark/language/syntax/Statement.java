@@ -11,9 +11,14 @@ import java.util.OptionalLong;
 public sealed interface Statement {
   Span span();
 
-  /** Only a stream has an {@code offsite} limit, which is in milliseconds. */
+  /** Only a stream has an {@code offsite} limit or a lateness. Both are in milliseconds. */
   record Declaration(
-      Keyword keyword, Name name, List<Attribute> columns, OptionalLong offsite, Span span)
+      Keyword keyword,
+      Name name,
+      List<Attribute> columns,
+      OptionalLong offsite,
+      OptionalLong late,
+      Span span)
       implements Statement {}
 
   enum Keyword {
@@ -36,6 +41,8 @@ public sealed interface Statement {
 
   /** {@code .import parcels} */
   record Import(Name module, Span span) implements Statement {}
+  /** {@code .late scan 15m} */
+  record Late(Name stream, long millis, Span span) implements Statement {}
 
   record Option(Name key, String value) {}
 

@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /** All the ways in which each row of a finished model follows from facts and ticks. */
 public final class Derivations {
   private static final Set<Derivation> GIVEN = Set.of(Derivation.withNoFact(FinalTime.AT_ONCE));
 
   private final Relations relations;
+  private final Map<String, List<List<Object>>> held;
   private final Solver solver;
   private final BiFunction<Clause, Map<String, Object>, List<Object>> heads;
   private final Waits waits;
@@ -31,9 +33,11 @@ public final class Derivations {
 
   Derivations(
       Relations relations,
+      Map<String, List<List<Object>>> held,
       Solver solver,
       BiFunction<Clause, Map<String, Object>, List<Object>> heads) {
     this.relations = relations;
+    this.held = held;
     this.solver = solver;
     this.heads = heads;
     waits = new Waits(relations);
@@ -92,7 +96,10 @@ public final class Derivations {
     private Set<Derivation> ofRow(String relation, List<Object> row) {
       if (relations.isStream(relation)) {
         long clock = (Long) row.get(relations.clockColumn(relation));
-        return Set.of(Derivation.ofFact(clock, clock, stretch));
+        return relations.late().arrivals(relation, row, clock, held).stream()
+            .map(time -> Derivation.withNoFact(FinalTime.at(time)))
+            .map(Derivation.ofFact(clock, clock, stretch)::and)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
       }
       if (relations.rulesOf(relation).isEmpty()) {
         return GIVEN;

@@ -33,7 +33,10 @@ public final class Evaluator {
   private final List<List<Clause>> components;
   private final Map<List<Subgoal>, List<Scoping.Turn>> orders = new IdentityHashMap<>();
 
+  private final LateFacts late;
+
   public Evaluator(Tree schema, Tree program) {
+    late = new LateFacts(schema, program);
     for (Tree tree : List.of(schema, program)) {
       tree.all(Statement.Declaration.class).forEach(d -> declarations.put(d.name().text(), d));
     }
@@ -55,14 +58,15 @@ public final class Evaluator {
     var budget = new Budget(Long.MAX_VALUE);
     Function<String, Rows> model = settle(inputs, ticks, budget);
     var solver = new Solver(model, model, ticks, budget, orders);
-    return new Derivations(new Relations(declarations, clauses), solver, this::row);
+    return new Derivations(new Relations(declarations, clauses, late), inputs, solver, this::row);
   }
 
   private Function<String, Rows> settle(
       Map<String, List<List<Object>>> inputs, Solver.Ticks ticks, Budget budget) {
     var model = new HashMap<String, Rows>();
     Function<String, Rows> settled = name -> model.computeIfAbsent(name, _ -> new Rows());
-    inputs.forEach((name, rows) -> rows.forEach(settled.apply(name)::add));
+    late.seen(inputs, ticks.since())
+        .forEach((name, rows) -> rows.forEach(settled.apply(name)::add));
     for (List<Clause> component : components) {
       Map<String, Rows> assumed = empty(component);
       boolean recursive = isRecursive(component);

@@ -10,10 +10,16 @@ import java.util.stream.Collectors;
 final class Relations {
   private final Map<String, Statement.Declaration> declarations;
   private final Map<String, List<Clause>> rules;
+  private final LateFacts late;
 
-  Relations(Map<String, Statement.Declaration> declarations, List<Clause> clauses) {
+  Relations(Map<String, Statement.Declaration> declarations, List<Clause> clauses, LateFacts late) {
+    this.late = late;
     this.declarations = declarations;
     rules = clauses.stream().collect(Collectors.groupingBy(Clause::relation));
+  }
+
+  LateFacts late() {
+    return late;
   }
 
   List<Clause> rulesOf(String relation) {

@@ -56,7 +56,9 @@ final class Waits {
     return switch (subgoal) {
       case Subgoal.Match match when isStream(match) -> {
         long clock = bounds.greatest(relations.clockOf(match));
-        yield clock == UpperBounds.NONE ? FinalTime.UNKNOWN : FinalTime.at(clock);
+        yield clock == UpperBounds.NONE
+            ? FinalTime.UNKNOWN
+            : FinalTime.at(clock + relations.late().latenessOf(match.relation()));
       }
       case Subgoal.Match match -> ofRules(match.relation(), match.arguments(), bounds);
       case Subgoal.Read read ->

@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.language.declare.SchemaComparison;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +25,11 @@ import java.util.stream.Stream;
  */
 public record SchemaChanges(String source, List<SchemaAddition> additions) {
   public static final SchemaChanges NONE = new SchemaChanges("", List.of());
+
+  /** Stored among an addition's types where tagged fields follow it. No type has this name. */
+  private static final String HAS_TAGGED_FIELDS = "";
+
+  private static final int LATE_STREAMS_TAG = 1;
 
   public int revision() {
     return additions.size();
@@ -76,6 +82,9 @@ public record SchemaChanges(String source, List<SchemaAddition> additions) {
             (value, o) -> o.text(value.toString()));
       }
     }
+    added
+        .lateStreams()
+        .forEach(name -> out.text(name).signed(declared.lateness().getOrDefault(name, 0L)));
     return UUID.nameUUIDFromBytes(out.toBytes()).getLeastSignificantBits();
   }
 
@@ -88,14 +97,34 @@ public record SchemaChanges(String source, List<SchemaAddition> additions) {
   }
 
   private static void write(SchemaAddition added, Out out) {
-    out.list(added.types(), (name, o) -> o.text(name));
+    boolean tagged = !added.lateStreams().isEmpty();
+    var types = new ArrayList<>(added.types());
+    if (tagged) {
+      types.add(HAS_TAGGED_FIELDS);
+    }
+    out.list(types, (name, o) -> o.text(name));
     out.list(
         added.relations(),
         (one, o) -> o.text(one.relation()).list(one.names(), (name, p) -> p.text(name)));
+    if (tagged) {
+      new TaggedFields()
+          .put(
+              LATE_STREAMS_TAG,
+              added.lateStreams(),
+              (all, o) -> o.list(all, (name, p) -> p.text(name)))
+          .write(out);
+    }
   }
 
   private static SchemaAddition readAddition(In in) {
+    var types = new ArrayList<>(in.list(In::text));
+    List<SchemaAddition.Columns> relations =
+        in.list(_ -> new SchemaAddition.Columns(in.text(), in.list(In::text)));
+    TaggedFields fields =
+        types.remove(HAS_TAGGED_FIELDS) ? TaggedFields.read(in) : new TaggedFields();
     return new SchemaAddition(
-        in.list(In::text), in.list(_ -> new SchemaAddition.Columns(in.text(), in.list(In::text))));
+        List.copyOf(types),
+        relations,
+        fields.get(LATE_STREAMS_TAG, field -> field.list(In::text)).orElse(List.of()));
   }
 }
