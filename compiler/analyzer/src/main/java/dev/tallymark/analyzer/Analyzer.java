@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,6 +49,16 @@ public final class Analyzer {
   }
 
   public static Result<Analysis> analyze(Program program) {
+    Result<Analysis> result = analyzeByEitherRangeEnds(program);
+    if (result.value().isPresent() || !LateUnions.areIn(program)) {
+      return result;
+    }
+    // A refusal can point only at what was written.
+    Result<Analysis> written = analyzeByEitherRangeEnds(LateUnions.asWritten(program));
+    return written.value().isEmpty() ? written : result;
+  }
+
+  private static Result<Analysis> analyzeByEitherRangeEnds(Program program) {
     Result<Analysis> result = analyzeOrRewrite(program);
     if (result.value().isPresent() || !RangeEnds.matterTo(program)) {
       return result;

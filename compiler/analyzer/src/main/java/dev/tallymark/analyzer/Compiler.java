@@ -24,6 +24,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
@@ -106,11 +107,17 @@ public final class Compiler {
         .then(analysis -> Planner.plan(analysis, layout));
   }
 
+  /** A plan for one process, whose facts come from files or tests and are hidden before a time. */
+  public static Result<Plan> forGivenFacts(Program program, long since) {
+    return Analyzer.analyze(LateUnions.since(LateUnions.withAnyStamps(program), since))
+        .then(analysis -> Planner.plan(analysis, new Layout.OneProcess()));
+  }
+
   /** A plan for the answers after a start point, which reads no further back than they need. */
   public static Result<Compiled> compile(
       Schema schema, Source source, Layout layout, StartPoint startPoint) {
     return Language.check(schema, source)
-        .then(program -> analyze(program, startPoint.scope()))
+        .then(program -> analyze(program, startPoint))
         .then(run -> planToStore(run, layout, startPoint));
   }
 
@@ -131,8 +138,9 @@ public final class Compiler {
   }
 
   /** The rules of one run. */
-  static Result<Run> analyze(Program program, RunScope scope) {
-    return Analyzer.analyze(ScopedProgram.of(program, scope)).then(own -> divided(own, scope));
+  static Result<Run> analyze(Program program, StartPoint startPoint) {
+    return Analyzer.analyze(ScopedProgram.of(program, startPoint))
+        .then(own -> divided(own, startPoint.scope()));
   }
 
   static Result<Run> divided(Analysis own, RunScope scope) {
@@ -179,7 +187,7 @@ public final class Compiler {
       Result<Program> checked, Layout layout, StartPoint startPoint) {
 
     Result<Analysis> written =
-        checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())));
+        checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint)));
     Result<Compiled> result =
         written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))

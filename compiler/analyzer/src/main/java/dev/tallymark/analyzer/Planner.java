@@ -28,6 +28,7 @@ import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.RecentInsertsInPlace;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
+import dev.tallymark.analyzer.rewrite.SplitLateUnions;
 import dev.tallymark.analyzer.rewrite.SplitMeans;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.rewrite.StreamThresholds;
@@ -36,6 +37,7 @@ import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +62,12 @@ public final class Planner {
             .then(
                 _ ->
                     Order.remembering(
-                        () -> Blinding.plan(analysis, layout, Planner::planOnValues, isAccepted)))
+                        () ->
+                            Blinding.plan(
+                                withLateUnionsSplit(analysis),
+                                layout,
+                                Planner::planOnValues,
+                                isAccepted)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
@@ -68,6 +75,15 @@ public final class Planner {
             && asked.offloads()
         ? plan(analysis, new Layout.Fleet(shards), isAccepted)
         : plan;
+  }
+
+  private static Analysis withLateUnionsSplit(Analysis analysis) {
+    return LateUnions.areIn(analysis.program())
+        ? Analyzer.analyzeRewritten(
+                analysis, rules -> SplitLateUnions.apply(rules, analysis.needs()))
+            .value()
+            .orElse(analysis)
+        : analysis;
   }
 
   private static Result<Plan> planOnValues(Analysis analysis, Layout layout) {

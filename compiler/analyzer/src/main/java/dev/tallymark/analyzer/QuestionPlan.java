@@ -27,14 +27,14 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
    */
   public static Result<QuestionPlan> of(
       Program program, Layout layout, StartPoint asked, long expiredThrough) {
-    return Compiler.analyze(program, asked.scope())
+    return Compiler.analyze(program, asked)
         .then(run -> plan(run, layout, kept(run.analysis(), asked, expiredThrough)));
   }
 
   /** The same for rules that are parts of an accepted program, which may be rewritten further. */
   public static Result<QuestionPlan> ofProbe(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
-    return Compiler.analyze(parts, asked.scope())
+    return Compiler.analyze(parts, asked)
         .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
   }
 
@@ -44,7 +44,7 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
    */
   public static Result<QuestionPlan> withLooseTicks(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
-    return Analyzer.analyzeGuarded(ScopedProgram.of(parts, asked.scope()))
+    return Analyzer.analyzeGuarded(ScopedProgram.of(parts, asked))
         .then(analysis -> Compiler.divided(analysis, asked.scope()))
         .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
   }

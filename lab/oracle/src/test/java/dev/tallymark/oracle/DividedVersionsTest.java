@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.naive.Derivations;
 import dev.tallymark.oracle.random.IndirectNegations;
+import dev.tallymark.oracle.random.LateCases;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import java.util.List;
@@ -96,6 +97,21 @@ class DividedVersionsTest {
         80,
         seed -> RandomCases.blinded(seed % 2 == 0 ? windowed(seed) : RandomCases.of(seed)),
         DividedVersionsTest::withOtherNumbers);
+  }
+
+  @Test
+  void theLatenessAndTheWindowsChange() {
+    run(
+        120,
+        seed ->
+            LateCases.of(
+                seed % 2 == 0
+                    ? windowed(seed)
+                    : RandomCases.around(corners(new SplittableRandom(seed)), seed),
+                seed),
+        (old, random) ->
+            LateCases.withLateness(
+                withOtherWindows(old, random).replaceAll("\\.late .*", ""), random));
   }
 
   private void run(

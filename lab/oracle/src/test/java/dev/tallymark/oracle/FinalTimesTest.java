@@ -40,6 +40,11 @@ class FinalTimesTest {
     run(seed -> RandomCases.around(IndirectNegations.of(new SplittableRandom(seed)), seed));
   }
 
+  @Test
+  void programsWithALateness() {
+    run(LateProgramsTest::late);
+  }
+
   private void run(LongFunction<Case> cases) {
     Campaign.seeds(200).forEach(seed -> check(cases.apply(seed), seed));
     System.out.printf("%d of %d rows have exact times%n", exact, rows);

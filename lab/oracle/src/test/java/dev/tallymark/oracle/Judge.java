@@ -1,6 +1,7 @@
 package dev.tallymark.oracle;
 
-import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
@@ -8,8 +9,10 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.Violation.Promise;
+import dev.tallymark.oracle.random.LateCases;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
@@ -22,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ToLongBiFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -63,7 +67,9 @@ final class Judge {
 
   static Result<Plan> compile(Case subject, Layout layout) {
     Schema schema = Language.schema(new Source("schema.dl", subject.schema())).orElseThrow();
-    return Compiler.compile(schema, new Source("program.dl", subject.program()), layout);
+    return Language.check(schema, new Source("program.dl", subject.program()))
+        .then(program -> Analyzer.analyze(LateUnions.since(program, subject.since())))
+        .then(analysis -> Planner.plan(analysis, layout));
   }
 
   /** Throws a {@link Violation}, or returns the answers. */
@@ -184,9 +190,13 @@ final class Judge {
   // The adversary is held back by the answer's need alone, not by all that happens to be closed.
   private void checkFinal(Seen sample, List<Fact> sofar) {
     Answer answer = sample.answer();
+    ToLongBiFunction<String, String> closed =
+        (stream, depot) -> needed(answer.need(), stream, depot);
+    long seed = random.nextLong();
     List<Fact> more =
-        RandomCases.continuation(
-            subject, random.nextLong(), (stream, depot) -> needed(answer.need(), stream, depot));
+        LateCases.hasLateness(subject)
+            ? LateCases.continuation(subject, seed, closed)
+            : RandomCases.continuation(subject, seed, closed);
     long horizon = sample.cut().horizon();
     if (sample.cut().ticksKnownThrough() != Time.FOR_EVER) {
       horizon = Math.max(horizon, 0) + random.nextInt(8);

@@ -50,6 +50,12 @@ class StartTest {
   }
 
   @Test
+  void programsWithALateness() {
+    int cases = run(400, LateProgramsTest::late);
+    assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 20);
+  }
+
+  @Test
   void programsWithExtremeNumbers() {
     run(300, RandomCases::extreme);
   }

@@ -16,12 +16,14 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -354,7 +356,7 @@ public final class ArrangedReads {
       if (wait instanceof Wait.Close close) {
         long shortfall =
             close.through().stream()
-                .mapToLong(time -> Order.excess(Linear.of(clock), Linear.of(names.apply(time))))
+                .mapToLong(time -> excess(clock, names.apply(time), comparisonsOf(join.body())))
                 .max()
                 .orElse(Order.UNBOUNDED);
         if (shortfall < 0 && shortfall != Long.MIN_VALUE) {
@@ -363,6 +365,23 @@ public final class ArrangedReads {
       }
     }
     return delays.stream().max(Comparator.comparingLong(Delay::millis));
+  }
+
+  /** How far the clock can be after a time, also by a test such as {@code at >= recorded - 6h}. */
+  private static long excess(Term clock, Term time, List<Comparison> tests) {
+    long least = Order.excess(Linear.of(clock), Linear.of(time));
+    for (Comparison test : tests) {
+      if (test.operator() == Literal.Operator.GREATER_OR_EQUAL
+          && test.left() instanceof Variable earlier
+          && test.right() instanceof Term.Call(var functor, var arguments, _)
+          && functor == Functor.SUBTRACT
+          && arguments.getFirst().equals(clock)
+          && arguments.getLast() instanceof Term.Numeric lateness) {
+        var latest = new Term.Call(Functor.ADD, List.of(earlier, lateness), Type.TIME);
+        least = Math.min(least, Order.excess(Linear.of(latest), Linear.of(time)));
+      }
+    }
+    return least;
   }
 
   /** Empty for a group of depots, which may have no member, and then its wait is met at once. */

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Output;
 import dev.tallymark.analyzer.explain.Explanation.RuleReport;
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.privacy.Guesses;
@@ -12,11 +13,13 @@ import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -54,9 +57,15 @@ public final class Explainer {
     }
     Map<String, Integer> guesses = PrivateGuesses.of(analysis.program()).counts();
     String learns = Guesses.of(analysis.program()).blindedTests().canLearn();
+    var lateness = new TreeMap<String, String>();
+    LateUnions.latenessIn(analysis.program())
+        .forEach(
+            (stream, millis) ->
+                lateness.put(stream, millis == 0 ? "0s" : Printer.duration(millis)));
     return new Explanation(
         outputs,
         rules(),
+        lateness,
         places.leaves(),
         guesses,
         learns,

@@ -7,6 +7,7 @@ import java.util.Map;
  * What a program will do, as plain data: {@code explain --json} and the server print it as it is.
  *
  * @param outputs by name, in order of declaration
+ * @param lateness for each stream that it reads and that has one, as in {@code 6h}
  * @param leaves all that leaves a depot
  * @param guesses for each private column, how many constants the program compares it with
  * @param learns the most that it can learn of blinded values with none disclosed, in words, or
@@ -18,6 +19,7 @@ import java.util.Map;
 public record Explanation(
     Map<String, Output> outputs,
     List<RuleReport> rules,
+    Map<String, String> lateness,
     List<Export> leaves,
     Map<String, Integer> guesses,
     String learns,

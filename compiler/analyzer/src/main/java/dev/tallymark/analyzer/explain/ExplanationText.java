@@ -24,6 +24,9 @@ public final class ExplanationText {
     var text = new ExplanationText();
     text.section(
         "Outputs", explanation.outputs().entrySet(), e -> text.output(e.getKey(), e.getValue()));
+    if (!explanation.lateness().isEmpty()) {
+      text.section("Late facts", explanation.lateness().entrySet(), text::lateness);
+    }
     text.section("Rules", explanation.rules(), text::rule);
     text.section("What leaves the depots", explanation.leaves(), text::export);
     if (!explanation.guesses().isEmpty()) {
@@ -66,6 +69,15 @@ public final class ExplanationText {
           default -> "answers stream, and wait for no one";
         };
     line(1, "%s: %s (coordination: %s)".formatted(name, summary, output.coordination()));
+  }
+
+  private void lateness(Map.Entry<String, String> stream) {
+    String fate =
+        stream.getValue().equals("0s")
+            ? "they are left out"
+            : "they count if they were recorded within %s, and answers that wait come that much later"
+                .formatted(stream.getValue());
+    line(1, stream.getKey() + ": " + fate);
   }
 
   private void rule(RuleReport rule) {

@@ -9,9 +9,11 @@ import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,7 +47,7 @@ final class PointReports {
     for (Analysis.Verdict verdict : verdicts) {
       if (verdict instanceof Analysis.Waits(var rule, var point, _)) {
         for (Needs.Reason reason : needs.reasons(point)) {
-          Need need = need(rule, reason);
+          Need need = need(rule, point, reason);
           distinct.putIfAbsent(List.of(need.stream(), need.depots(), need.through()), need);
         }
       }
@@ -80,13 +82,13 @@ final class PointReports {
         : reason;
   }
 
-  private Need need(Rule rule, Needs.Reason reason) {
+  private Need need(Rule rule, Literal.Point point, Needs.Reason reason) {
     Substitution written = written(rule);
     Wait wait = reason.waitFor();
     if (wait instanceof Wait.Close(var stream, Wait.One(var depot), var through)) {
       wait = new Wait.Close(stream, new Wait.One(written.apply(depot)), through);
     }
-    Span source = reason.source().span();
+    Span source = placeOf(reason.source(), point);
     return new Need(
         Words.stream(wait),
         Coordination.of(wait).word(),
@@ -96,6 +98,35 @@ final class PointReports {
                 .map(time -> new Buckets(needs).plain(written.apply(time), rule.body()))
                 .toList()),
         Words.quote(source) + " on " + Diagnostics.lineInWords(source));
+  }
+
+  /** For an atom of a late union, that of the atom beneath the point which names its stream. */
+  private Span placeOf(Literal.Atom source, Literal.Point point) {
+    if (!source.span().equals(Span.NOWHERE)) {
+      return source.span();
+    }
+    String stream =
+        analysis
+            .program()
+            .schema()
+            .sourceOf(source.relation())
+            .map(Relation::name)
+            .orElse(source.relation());
+    var atoms = new ArrayList<>(Literals.atoms(point.body()));
+    for (String relation :
+        needs
+            .dependencies()
+            .beneath(atoms.stream().map(Literal.Atom::relation).toList(), needs::timeless)) {
+      needs
+          .dependencies()
+          .rules(relation)
+          .forEach(rule -> atoms.addAll(Literals.atoms(rule.body())));
+    }
+    return atoms.stream()
+        .filter(atom -> LateUnions.writtenName(atom.relation()).equals(stream))
+        .findFirst()
+        .orElse(source)
+        .span();
   }
 
   /** An argument such as {@code t + 1h} has become a variable; this gives the argument back. */

@@ -17,6 +17,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -398,6 +399,9 @@ public final class ClockBounds {
   private List<Literal> positiveFacts(Analysis rules, Literal.Atom atom, boolean wholePeriods) {
     if (!StretchGuards.isPositive(atom, rules.needs())) {
       return List.of();
+    }
+    if (LateUnions.ownClock(atom, rules.program().schema()).isPresent()) {
+      return List.of(LateUnions.asPunctual(atom, rules.program().schema()));
     }
     if (!wholePeriods
         || !(rules.program().relation(atom.relation()).kind() instanceof Relation.Tick tick)) {

@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +22,11 @@ import java.util.TreeSet;
 /** Rewrites a checked program to read the tables of a {@link RunScope}, and to have its outputs. */
 public final class ScopedProgram {
   private ScopedProgram() {}
+
+  /** The rules of one run, which also hide the late facts from before its {@code since}. */
+  public static Program of(Program program, StartPoint startPoint) {
+    return of(LateUnions.since(program, startPoint.firstFact()), startPoint.scope());
+  }
 
   /**
    * Each table becomes a relation with a name of its own. So whatever equal plans share, at a depot

@@ -11,6 +11,7 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -290,9 +291,13 @@ public final class StretchGuards {
             .toList();
   }
 
+  /** A late fact belongs to the version in whose stretch its event was. */
   private Optional<Term> clockOf(Literal.Atom atom) {
     int column = LookBackAnalysis.clockOf(program.relation(atom.relation()));
-    return column < 0 ? Optional.empty() : Optional.of(atom.arguments().get(column));
+    return column < 0
+        ? Optional.empty()
+        : LateUnions.ownClock(atom, program.schema())
+            .or(() -> Optional.of(atom.arguments().get(column)));
   }
 
   private Literal.Atom copyOf(Literal.Atom atom, Part part, Stretch stretch) {

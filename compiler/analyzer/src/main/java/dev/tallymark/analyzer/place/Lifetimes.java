@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Says when a tuple is complete and when it is spent, by the analysis that gives answers their
@@ -52,14 +53,17 @@ final class Lifetimes {
       return new Table(names.relation(relation), received, row, List.of(), List.of());
     }
     List<Wait> complete = needs.settle(List.of(names.whole(relation)), new LinkedHashSet<>(row));
+    Optional<ArrangementSpec> spec = Optional.ofNullable(received ? arranged.get(relation) : null);
+    var known = new LinkedHashSet<>(row);
+    // An arrangement forgets late facts by when they were recorded, and not by their events.
+    spec.map(this::ownClockIn).filter(column -> column >= 0).map(row::get).ifPresent(known::remove);
     List<Wait> spent =
         readers.stream()
             .flatMap(step -> uses(step).stream())
             .filter(use -> use.atom().relation().equals(relation))
-            .flatMap(use -> spent(use, row).stream())
+            .flatMap(use -> spent(use, row, known).stream())
             .distinct()
             .toList();
-    Optional<ArrangementSpec> spec = Optional.ofNullable(received ? arranged.get(relation) : null);
     return new Table(names.relation(relation), received, row, complete, spent, spec);
   }
 
@@ -79,9 +83,13 @@ final class Lifetimes {
     return needs.settle(body, new LinkedHashSet<>(row));
   }
 
-  private List<Wait> spent(Use use, List<Variable> row) {
-    return needs.settle(
-        overRow(use.atom().arguments(), row).body(use.others()), new LinkedHashSet<>(row));
+  private int ownClockIn(ArrangementSpec spec) {
+    return spec.columns()
+        .indexOf(names.schema().ownClockOf(names.schema().streams().get(spec.stream())));
+  }
+
+  private List<Wait> spent(Use use, List<Variable> row, Set<Variable> known) {
+    return needs.settle(overRow(use.atom().arguments(), row).body(use.others()), known);
   }
 
   private static Substitution overRow(List<Term> arguments, List<Variable> row) {

@@ -24,6 +24,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayDeque;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,9 +42,15 @@ import java.util.stream.Stream;
  * @param head the terms of the relation's columns
  * @param fact the atom of the stream
  * @param rest literals that read no stream
+ * @param clocks the fact's clock and, for a late fact that a lateness admits, that of its event
  */
 record StreamSelection(
-    Relation stream, int streamNumber, List<Term> head, Atom fact, List<Literal> rest) {
+    Relation stream,
+    int streamNumber,
+    List<Term> head,
+    Atom fact,
+    List<Literal> rest,
+    List<Term> clocks) {
 
   private static final Set<Functor> SHIFTS =
       Set.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET, Functor.WRAPPING, Functor.WAIT_TIME);
@@ -81,7 +88,7 @@ record StreamSelection(
                 names.schema().streamNumber(name),
                 whole.arguments(),
                 atom,
-                rest));
+                rest, clocksOf(atom, names)));
         continue;
       }
       List<Step> rules = atDepots.stream().filter(s -> s.head().relation().equals(name)).toList();
@@ -107,6 +114,11 @@ record StreamSelection(
       }
     }
     return found.stream().allMatch(StreamSelection::isPublic) ? found : List.of();
+  }
+
+  private static List<Term> clocksOf(Atom fact, Namespace names) {
+    Term clock = fact.arguments().get(names.relation(fact.relation()).indexOf(Column.Role.CLOCK));
+    return Stream.concat(Stream.of(clock), LateUnions.ownClock(fact, names.schema()).stream()).toList();
   }
 
   /** The relation's columns that are columns of the fact, likeliest to name a thing first. */
@@ -256,7 +268,7 @@ record StreamSelection(
 
   /** If so, it has about as many tuples as an arrangement would have rows. */
   boolean hasClock() {
-    return head.contains(fact.arguments().get(stream.indexOf(Column.Role.CLOCK)));
+    return clocks.stream().anyMatch(head::contains);
   }
 
   /**
@@ -360,8 +372,8 @@ record StreamSelection(
   /** True of the bounds that a start, an end or a version's stretch puts on the clock. */
   private boolean boundsTheClock(Comparison test) {
     return test.operator() != Operator.EQUAL
-        && Variables.of(test)
-            .equals(Set.of(fact.arguments().get(stream.indexOf(Column.Role.CLOCK))))
+        && !Variables.of(test).isEmpty()
+        && clocks.containsAll(Variables.of(test))
         && Stream.of(test.left(), test.right()).allMatch(StreamSelection::onlyShifts);
   }
 

@@ -2,9 +2,7 @@ package dev.tallymark.engine.files;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.Analyzer;
-import dev.tallymark.analyzer.Planner;
-import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -16,6 +14,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
@@ -52,12 +51,12 @@ public final class Evaluation {
   }
 
   public static Result<Evaluation> compile(Schema schema, Source source) {
-    return Language.check(schema, source)
-        .then(
-            program ->
-                Analyzer.analyze(withSizesAsOutputs(program))
-                    .then(analysis -> Planner.plan(analysis, new Layout.OneProcess()))
-                    .then(plan -> Result.of(new Evaluation(program, plan), List.of())));
+    return Language.check(schema, source).then(program -> of(program, Time.NEVER));
+  }
+
+  private static Result<Evaluation> of(Program program, long since) {
+    return Compiler.forGivenFacts(withSizesAsOutputs(program), since)
+        .then(plan -> Result.of(new Evaluation(program, plan), List.of()));
   }
 
   /** If so, it has no end unless the depots are closed through a finite time. */
@@ -72,6 +71,13 @@ public final class Evaluation {
    * @return how often a functor had no value
    */
   public long run(Path facts, Path answers, long since, long through, OutputStream console)
+      throws IOException {
+    Evaluation hiding =
+        LateUnions.since(program, since).equals(program) ? this : of(program, since).orElseThrow();
+    return hiding.runPlan(facts, answers, since, through, console);
+  }
+
+  private long runPlan(Path facts, Path answers, long since, long through, OutputStream console)
       throws IOException {
     var setup = new Engine.Setup(plan.schema(), plan.stages().getFirst(), inputs(facts), since);
     var streams = new ArrayList<StreamFile>();
