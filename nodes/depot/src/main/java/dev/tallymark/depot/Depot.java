@@ -21,9 +21,16 @@ public interface Depot {
   sealed interface Reply {}
 
   /**
-   * Durable on both members. {@code late} are the positions of the facts that were kept as late.
+   * Durable on both members.
+   *
+   * @param late the positions of the facts that were kept as late
+   * @param tooLate those of them that were recorded later than the schema's {@code late} allows
    */
-  record Acked(int count, List<Integer> late) implements Reply {}
+  record Acked(int count, List<Integer> late, List<Integer> tooLate) implements Reply {
+    public Acked(int count, List<Integer> late) {
+      this(count, late, List.of());
+    }
+  }
 
   /** Nothing was stored, because the facts at these positions are late. */
   record Late(List<Integer> late) implements Reply {}

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Decides what a call adds to the log, and what its reply is. It goes by the whole log, committed
@@ -78,12 +80,22 @@ final class Intake {
     if (!fresh.isEmpty()) {
       entries.add(new Entry.Facts(stream, rows.select(fresh).salted(secrets.nextLong())));
     }
+    long recorded = floor == Time.FOR_EVER ? floor : Math.max(now, floor + 1);
     if (!freshLate.isEmpty()) {
-      long recorded = Math.max(now, floor + 1);
       freshLate.replaceAll(row -> streams.stamped(companion, row, recorded));
       entries.add(new Entry.Facts(companion, FactBatch.of(freshLate).salted(secrets.nextLong())));
     }
-    return new Decision(entries, new Depot.Acked(call.rows().size(), lateLines));
+    List<Integer> tooLate =
+        lateLines.stream().filter(line -> isTooLate(stream, rows.get(line), recorded)).toList();
+    return new Decision(entries, new Depot.Acked(call.rows().size(), lateLines, tooLate));
+  }
+
+  /** A retry is judged by the stamp that its fact got at first. */
+  private boolean isTooLate(int stream, byte[] row, long nextStamp) {
+    OptionalLong lateness = streams.lateness(stream);
+    return lateness.isPresent()
+        && log.index().recorded(stream, row).orElse(nextStamp)
+            > streams.clock(stream, row) + lateness.getAsLong();
   }
 
   private static List<Integer> numbers(BitSet lines) {
@@ -132,7 +144,11 @@ final class Intake {
     List<Integer> closing = named.equals(Depot.ALL_STREAMS) ? streams.all() : named;
     List<Mark> before = Mark.ofStreams(log.marks(), streams.count());
     var marks = new ArrayList<>(before);
-    for (int stream : closing) {
+    Stream<Integer> companions =
+        closing.stream()
+            .filter(stream -> streams.lateness(stream).isPresent())
+            .map(Streams::companionOf);
+    for (int stream : Stream.concat(closing.stream(), companions).toList()) {
       if (through > marks.get(stream).through()) {
         marks.set(stream, log.index().advance(stream, marks.get(stream), through));
       }

@@ -16,8 +16,11 @@ sealed interface Response {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Replied(Depot.Acked(int count, List<Integer> late)) ->
-          out.octet(0).natural(count).list(late, (line, o) -> o.natural(line));
+      case Replied(Depot.Acked(int count, List<Integer> late, List<Integer> tooLate)) ->
+          out.octet(0)
+              .natural(count)
+              .list(late, (line, o) -> o.natural(line))
+              .list(tooLate, (line, o) -> o.natural(line));
       case Replied(Depot.Late(List<Integer> late)) ->
           out.octet(1).list(late, (line, o) -> o.natural(line));
       case Replied(Depot.Expired(List<Integer> lines, long through)) ->
@@ -47,7 +50,7 @@ sealed interface Response {
   static Response decode(byte[] bytes) {
     var in = new In(bytes);
     return switch (in.octet()) {
-      case 0 -> new Replied(new Depot.Acked(in.index(), in.list(In::index)));
+      case 0 -> new Replied(new Depot.Acked(in.index(), in.list(In::index), in.list(In::index)));
       case 1 -> new Replied(new Depot.Late(in.list(In::index)));
       case 2 -> new Replied(new Depot.Closed(in.signed(), in.signed()));
       case 20 ->

@@ -100,7 +100,7 @@ final class Scanners {
         once(
             at,
             reply -> {
-              if (reply instanceof Depot.Acked(int count, List<Integer> lines)) {
+              if (reply instanceof Depot.Acked(int count, List<Integer> lines, _)) {
                 assertThat(count).isEqualTo(rows.size());
                 assertThat(rig.copiesOf(rows)).isGreaterThanOrEqualTo(nemesis.copiesDue());
                 IntStream.range(0, count)

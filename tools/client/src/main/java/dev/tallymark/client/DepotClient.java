@@ -26,9 +26,14 @@ public final class DepotClient {
 
   /** What becomes of a fact whose time is closed. */
   public enum Late {
+    /** It is not stored, even if the schema declares its stream {@code late}. */
     DROP,
-    /** It goes to the stream's {@code _late} companion. */
-    KEEP
+    /** It goes to the stream's {@code _late} companion, where programs with a lateness count it. */
+    KEEP;
+
+    String asQuery() {
+      return this == KEEP ? "late=keep" : "late=refuse";
+    }
   }
 
   /** What became of one fact. */
@@ -38,6 +43,9 @@ public final class DepotClient {
 
     /** It is durable in the stream's {@code _late} companion. */
     record KeptLate() implements Fate {}
+
+    /** It is durable there too, but came later than the schema's {@code late} allows. */
+    record TooLate() implements Fate {}
 
     /**
      * It is malformed, another depot's, or late and not kept. The reason has none of its values.
@@ -128,7 +136,7 @@ public final class DepotClient {
   }
 
   private static String factsPath(String stream, Late policy) {
-    return "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
+    return "/v1/facts/" + stream + "?" + policy.asQuery();
   }
 
   // One late fact gets its whole batch refused, so the others go again without it.

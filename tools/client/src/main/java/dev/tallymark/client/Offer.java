@@ -67,6 +67,10 @@ final class Offer {
           .reply()
           .path("late")
           .forEach(line -> fates[batch.get(line.intValue())] = new Fate.KeptLate());
+      posted
+          .reply()
+          .path("too_late")
+          .forEach(line -> fates[batch.get(line.intValue())] = new Fate.TooLate());
     } catch (Refused e) {
       SortedMap<Integer, String> reasons = reasonsByLine(e);
       reasons.forEach((line, why) -> fates[batch.get(line)] = new Fate.Rejected(why));

@@ -26,7 +26,8 @@ public final class SourceClient {
 
   /** What came of an append. Positions are those in its list of facts. */
   public sealed interface Outcome {
-    record Stored(List<Integer> keptLate) implements Outcome {}
+    /** {@code tooLate} are those of the late ones that the schema's {@code late} does not cover. */
+    record Stored(List<Integer> keptLate, List<Integer> tooLate) implements Outcome {}
 
     /** Nothing was stored, because of these facts. Others may be refused at the next try. */
     record Rejected(SortedMap<Integer, String> reasons) implements Outcome {}
@@ -86,13 +87,13 @@ public final class SourceClient {
       Map<String, Offset> after,
       Map<String, Offset> reached)
       throws IOException, InterruptedException {
-    String path =
-        "/v1/facts/%s?offsets=true%s"
-            .formatted(stream, policy == DepotClient.Late.KEEP ? "&late=keep" : "");
+    String path = "/v1/facts/%s?offsets=true&%s".formatted(stream, policy.asQuery());
     ObjectNode step = object().set("after", json(after)).set("reached", json(reached));
     try {
       JsonNode reply = nodes.call("POST", path, step + "\n" + String.join("\n", facts));
-      return new Outcome.Stored(reply.path("late").valueStream().map(JsonNode::intValue).toList());
+      return new Outcome.Stored(
+          reply.path("late").valueStream().map(JsonNode::intValue).toList(),
+          reply.path("too_late").valueStream().map(JsonNode::intValue).toList());
     } catch (Refused e) {
       return new Outcome.Rejected(Offer.reasonsByLine(e));
     }

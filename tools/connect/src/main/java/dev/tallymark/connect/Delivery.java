@@ -34,6 +34,7 @@ final class Delivery {
   private final Optional<Outlet> rejects;
   private long stored;
   private long late;
+  private long tooLate;
   private long rejected;
 
   Delivery(
@@ -93,10 +94,11 @@ final class Delivery {
         return;
       }
       switch (outcome.get()) {
-        case Outcome.Stored(List<Integer> keptLate) -> {
+        case Outcome.Stored(List<Integer> keptLate, List<Integer> keptTooLate) -> {
           reached.forEach((it, offset) -> progress.advance(it, offset, withFacts.contains(it)));
           stored += lines.size() - keptLate.size();
           late += keptLate.size();
+          tooLate += keptTooLate.size();
           return;
         }
         case Outcome.Rejected(SortedMap<Integer, String> byLine) -> {
@@ -183,6 +185,8 @@ final class Delivery {
 
   @Override
   public String toString() {
-    return "%d facts acknowledged, %d kept as late, %d rejected".formatted(stored, late, rejected);
+    String ofThose = tooLate == 0 ? "" : " (%d too late to count)".formatted(tooLate);
+    return "%d facts acknowledged, %d kept as late%s, %d rejected"
+        .formatted(stored, late, ofThose, rejected);
   }
 }

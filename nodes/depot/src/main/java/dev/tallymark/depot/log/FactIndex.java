@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,11 @@ public final class FactIndex {
 
   public boolean keptLate(int stream, byte[] row) {
     return keptLate.contains(stream, row);
+  }
+
+  /** When a late fact that was kept was recorded, if that is known. */
+  public OptionalLong recorded(int stream, byte[] row) {
+    return keptLate.recorded(stream, row);
   }
 
   /** The mark for closing a stream through a time later than its last close. */

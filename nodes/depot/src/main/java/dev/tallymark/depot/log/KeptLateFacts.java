@@ -3,17 +3,17 @@ package dev.tallymark.depot.log;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
  * The late facts that were kept in a companion stream, so that their retries are not kept again.
  * Late facts are few, so each has a key of its own: the stream and the clock that it came with, and
- * 80 bits of a hash.
+ * 80 bits of a hash. The value is when it was recorded.
  */
 final class KeptLateFacts {
-  private static final byte[] NOTHING = {};
-
   private final Disk disk;
   private final Streams streams;
   private final LongSupplier seed;
@@ -28,10 +28,20 @@ final class KeptLateFacts {
     return disk.get(key(stream, row)) != null;
   }
 
+  /** Empty if it was not kept, or was kept by a store of format 5 or earlier. */
+  OptionalLong recorded(int stream, byte[] row) {
+    return disk.get(key(stream, row)) instanceof byte[] value && value.length > 0
+        ? OptionalLong.of(new In(value).signed())
+        : OptionalLong.empty();
+  }
+
   /** Takes the facts of any stream, and notes those of a companion. */
   void add(int stream, FactBatch rows, Batch batch) {
     if (Streams.isCompanion(stream)) {
-      rows.forEach(row -> batch.put(key(stream - 1, streams.unstamped(stream, row)), NOTHING));
+      for (byte[] row : rows) {
+        byte[] recorded = new Out().signed(streams.clock(stream, row)).toBytes();
+        batch.put(key(stream - 1, streams.unstamped(stream, row)), recorded);
+      }
     }
   }
 

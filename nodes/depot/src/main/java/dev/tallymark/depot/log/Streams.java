@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +47,11 @@ public final class Streams {
   /** How many the fleet was founded with. */
   int founding() {
     return known.founding().streams().size();
+  }
+
+  /** Empty unless the stream is declared {@code late}. */
+  public OptionalLong lateness(int stream) {
+    return known.newest().latenessOf(stream);
   }
 
   public List<Integer> all() {

@@ -14,6 +14,7 @@ import dev.tallymark.server.host.Supervisor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -35,6 +36,8 @@ final class DepotCalls {
 
   /** Rows are copied as they are forwarded, logged and replicated, and the peer's come as well. */
   private static final double ROWS_SHARE_OF_HEAP = 1.0 / 16;
+
+  private static final long SCHEMA_PATIENCE_MILLIS = 150;
 
   private final Budget factMemory = Budget.ofHeap(FACTS_SHARE_OF_HEAP);
   private final Budget rowMemory = Budget.ofHeap(ROWS_SHARE_OF_HEAP);
@@ -97,13 +100,11 @@ final class DepotCalls {
       throw new Problem(
           400, "Only the depot writes this stream. Post to `" + source + "?late=keep`.");
     }
-    // Keeps late facts in the stream's _late companion, where programs can read them. It is off so
-    // that an ack means that the fact is in the stream itself, and counts for its answers. Turn it
-    // on for scanners whose line may be down for longer than the allowance (docs/runbook.md). The
-    // gain was not measured, and no journal entry covers this switch.
     Optional<String> late = exchange.query("late");
-    if (late.isPresent() && !late.get().equals("keep")) {
-      throw new Problem(400, "`late` can only be `keep`. Leave it out to have late facts refused.");
+    if (late.isPresent() && !List.of("keep", "refuse").contains(late.get())) {
+      throw new Problem(
+          400,
+          "`late` can only be `keep` or `refuse`. Without it, late facts are kept if the schema declares the stream `late`.");
     }
     Relation relation = schema.streams().get(stream);
     var facts = new FactLines(relation, schema.layout(relation), depot);
@@ -111,7 +112,14 @@ final class DepotCalls {
     Optional<OffsetsLine> offsets =
         hasOffsets(exchange) ? Optional.of(new OffsetsLine(parse)) : Optional.empty();
     Runnable store =
-        () -> store(exchange, stream, facts, late.isPresent(), offsets.map(OffsetsLine::step));
+        () ->
+            store(
+                exchange,
+                stream,
+                facts,
+                facts.finish(),
+                late.map("keep"::equals),
+                offsets.map(OffsetsLine::step));
     bodies.stream(
         exchange,
         MAX_FACTS_BYTES,
@@ -186,9 +194,15 @@ final class DepotCalls {
     };
   }
 
+  /** {@code asksToKeepLate} is empty if the caller leaves that to the schema. */
   private void store(
-      Exchange exchange, int stream, FactLines facts, boolean keepLate, Optional<SourceStep> step) {
-    List<byte[]> rows = facts.finish();
+      Exchange exchange,
+      int stream,
+      FactLines facts,
+      List<byte[]> rows,
+      Optional<Boolean> asksToKeepLate,
+      Optional<SourceStep> step) {
+    boolean keepLate = asksToKeepLate.orElse(isDeclaredLate(stream));
     long start = System.nanoTime();
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
@@ -199,7 +213,16 @@ final class DepotCalls {
             reply -> {
               traffic.appended(reply, System.nanoTime() - start);
               if (reply instanceof Depot.Late(var late)) {
-                throw late(facts.linesOf(late));
+                Problem refusal = late(facts.linesOf(late));
+                if (keepLate || asksToKeepLate.isPresent()) {
+                  throw refusal;
+                }
+                refuseUnlessNowLate(
+                    exchange,
+                    stream,
+                    refusal,
+                    () -> store(exchange, stream, facts, rows, asksToKeepLate, step));
+                return;
               }
               if (reply instanceof Depot.Expired(var lines, long through)) {
                 throw expired(facts.linesOf(lines), through);
@@ -207,15 +230,41 @@ final class DepotCalls {
               if (reply instanceof Depot.FarAhead(var lines, long latest)) {
                 throw farAhead(facts.linesOf(lines), latest);
               }
-              if (!(reply instanceof Depot.Acked(int count, var late))) {
+              if (!(reply instanceof Depot.Acked(int count, var late, var tooLate))) {
                 throw problem(reply);
               }
               ObjectNode body = Json.object().put("acked", count);
               if (keepLate) {
                 facts.linesOf(late).forEach(body.putArray("late")::add);
               }
+              if (!tooLate.isEmpty() || (keepLate && isDeclaredLate(stream))) {
+                facts.linesOf(tooLate).forEach(body.putArray("too_late")::add);
+              }
               exchange.reply(200, body);
             });
+  }
+
+  private boolean isDeclaredLate(int stream) {
+    return schemas.get().latenessOf(stream).isPresent();
+  }
+
+  /**
+   * The operator may just have added {@code late}. A site that is cut off must not wait to hear.
+   */
+  private void refuseUnlessNowLate(Exchange exchange, int stream, Problem refusal, Runnable again) {
+    var isDecided = new AtomicBoolean();
+    Runnable decide =
+        () -> {
+          if (isDecided.getAndSet(true)) {
+            return;
+          }
+          if (!isDeclaredLate(stream)) {
+            throw refusal;
+          }
+          again.run();
+        };
+    exchange.deadline(SCHEMA_PATIENCE_MILLIS, decide);
+    supervisor.catalog().refresh(_ -> exchange.later(decide));
   }
 
   private static Problem late(List<Integer> lines) {

@@ -3,7 +3,6 @@ package dev.tallymark.server.http;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
@@ -15,6 +14,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.seal.Time;
@@ -62,7 +62,9 @@ final class Drafts {
     json.set("diagnostics", CompilingExaminer.json(result.diagnostics()));
     if (result.value().isPresent()) {
       json.setAll(result.value().get().analysis());
-      json.set("relations", relations(Language.check(schema, source).orElseThrow()));
+      json.set(
+          "relations",
+          relations(LateUnions.asWritten(Language.check(schema, source).orElseThrow())));
     }
     return json;
   }
@@ -92,7 +94,7 @@ final class Drafts {
     List<Trial.Fact> facts = facts(request.path("facts"));
     Source source =
         ModuleCalls.link(modules, new Source("draft.dl", request.get("source").stringValue()));
-    Plan plan = plan(source, poll);
+    Plan plan = plan(source, since, poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
       throw new Problem(
           400,
@@ -106,7 +108,7 @@ final class Drafts {
   }
 
   /** A trial refuses what the fleet would. */
-  private Plan plan(Source source, Runnable poll) {
+  private Plan plan(Source source, long since, Runnable poll) {
     Result<Plan> plan =
         CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
             .then(Examiner.Accepted::asNew)
@@ -115,7 +117,9 @@ final class Drafts {
                     new CompileBudget(CompileBudget.STEPS, poll)
                         .limit(
                             source,
-                            () -> Compiler.compile(schema, source, new Layout.OneProcess())))
+                            () ->
+                                Language.check(schema, source)
+                                    .then(rules -> Compiler.forGivenFacts(rules, since))))
             .then(
                 new StartupCost(genesis, source, new CompileBudget(StartupCost.STEPS, poll))
                     ::check);

@@ -56,6 +56,9 @@ final class SchemaJson {
     if (relation.kind() instanceof Relation.Stream stream) {
       stream.offsite().ifPresent(millis -> json.put("offsite_ms", millis));
     }
+    if (schema.lateness().get(relation.name()) instanceof Long millis) {
+      json.put("late_ms", millis);
+    }
     ArrayNode columns = json.putArray("columns");
     for (int number : layout.written()) {
       Column column = relation.columns().get(number);

@@ -36,7 +36,7 @@ final class Traffic {
 
   void appended(Depot.Reply reply, long nanos) {
     switch (reply) {
-      case Depot.Acked(int count, var late) -> {
+      case Depot.Acked(int count, var late, _) -> {
         acked += count - late.size();
         kept += late.size();
         ackNanos += nanos;

@@ -108,6 +108,7 @@ final class WhyCall {
     json.set("awaits", Json.tree(explanation.awaits()));
     ArrayNode tree = json.putArray("tree");
     explanation.tree().forEach(reason -> tree.add(json(reason)));
+    explanation.tooLate().forEach(fact -> json.withArrayProperty("too_late").add(json(fact)));
     json.put("version", explanation.version());
     flag(json, "more", explanation.more());
     flag(json, "incomplete", explanation.isIncomplete());
