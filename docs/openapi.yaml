@@ -115,7 +115,7 @@ paths:
       description: Takes a scanner's token for this depot, or the depot's own.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
-        - {name: late, in: query, description: 'Puts late facts into {stream}_late instead of refusing them.', schema: {enum: [keep]}}
+        - {name: late, in: query, description: 'Whether late facts go into {stream}_late. By default they do if the schema declares the stream `late`.', schema: {enum: [keep, refuse]}}
         - {name: offsets, in: query, description: 'The first line then has a source''s Offsets: `after`, which the depot must have, and `reached`, which it stores with the facts.', schema: {enum: [true]}}
       requestBody:
         required: true
@@ -1211,6 +1211,7 @@ components:
         suspended: {type: string, description: 'The reason.'}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
+        lateness: {type: object, additionalProperties: {type: string}, description: 'For each stream that it reads and that has one, as in `6h`.'}
         leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
         guesses: {type: object, additionalProperties: {type: integer, format: int64}, description: 'For each private column, how many constants the program compares it with.'}
         state: {type: array, items: {type: object}}
@@ -1319,6 +1320,7 @@ components:
         facts: {type: array, description: 'The deciding facts, without their private columns.', items: {$ref: '#/components/schemas/Row'}}
         awaits: {type: array, items: {type: string}}
         tree: {type: array, items: {$ref: '#/components/schemas/Reason'}}
+        too_late: {type: array, description: 'Facts that bear on the row, but came too late to count.', items: {$ref: '#/components/schemas/Reason'}}
         version: {type: integer, description: 'The version of the program whose rules it goes by.'}
         more: {type: boolean, description: 'More rows match than the tree shows.'}
         incomplete: {type: boolean, description: 'Some node of the tree lacks children.'}
@@ -1362,6 +1364,7 @@ components:
         name: {type: string}
         columns: {type: array, items: {$ref: '#/components/schemas/Column'}}
         late: {type: boolean}
+        late_ms: {type: integer, format: int64, description: 'The lateness of a stream that is declared `late`.'}
         offsite_ms: {type: integer, format: int64, description: 'The `offsite` limit of a stream that has one.'}
         rows: {type: integer, format: int64}
         reads: {type: array, items: {type: string}}
@@ -1599,6 +1602,7 @@ components:
       properties:
         acked: {type: integer, format: int64}
         late: {type: array, items: {type: integer, format: int64}}
+        too_late: {type: array, items: {type: integer, format: int64}, description: 'Those of the late lines that the schema''s `late` does not cover.'}
     Sources:
       type: object
       additionalProperties: false
@@ -1719,6 +1723,7 @@ components:
         relations: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
+        lateness: {type: object, additionalProperties: {type: string}, description: 'For each stream that it reads and that has one, as in `6h`.'}
         leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
         guesses: {type: object, additionalProperties: {type: integer, format: int64}, description: 'For each private column, how many constants the program compares it with.'}
         state: {type: array, items: {type: object}}

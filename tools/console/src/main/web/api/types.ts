@@ -9,7 +9,7 @@ export type Relation = { name: string; columns: Column[] };
 export type Schema = {
   clock: "wall" | "manual";
   close_allowance_ms?: number;
-  streams: (Relation & { late: boolean })[];
+  streams: (Relation & { late: boolean; late_ms?: number })[];
   statics: (Relation & { rows: number })[];
   types: Record<string, string>;
 };
@@ -87,6 +87,7 @@ export type Explanation = {
   verdict: "derived" | "refuted" | "waiting" | "no candidate";
   awaits: string[];
   tree: Reason[];
+  too_late?: Reason[];
   more?: boolean;
   unreachable?: string[];
   written_off?: string[];

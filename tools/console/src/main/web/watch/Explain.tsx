@@ -116,6 +116,16 @@ function Verdict({ explanation }: { explanation: Explanation }) {
         ))}
         {more && <li className="muted">Others match too. Give more columns to see them.</li>}
       </ul>
+      {explanation.too_late && (
+        <>
+          <Notice tone="warn">These facts came too late to count.</Notice>
+          <ul className="reasons" aria-label="Too late">
+            {explanation.too_late.map((fact, i) => (
+              <Node key={i} reason={fact} />
+            ))}
+          </ul>
+        </>
+      )}
     </>
   );
 }

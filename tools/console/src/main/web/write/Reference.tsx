@@ -1,5 +1,5 @@
 import type { Accepted, Relation, Schema } from "../api/types";
-import { some } from "../format";
+import { duration, some } from "../format";
 import { Badge } from "../ui/Bits";
 import { moduleOf, placeOf, rulesOf, verdictOf } from "./verdicts";
 
@@ -72,7 +72,11 @@ export function SchemaPanel({ schema }: { schema: Schema }) {
       {schema.streams
         .filter((stream) => !stream.late)
         .map((stream) => (
-          <Declared key={stream.name} relation={stream} kind="stream" />
+          <Declared
+            key={stream.name}
+            relation={stream}
+            kind={stream.late_ms ? `stream, late ${duration(stream.late_ms)}` : "stream"}
+          />
         ))}
       {schema.statics.map((one) => (
         <Declared key={one.name} relation={one} kind={`static, ${some(one.rows, "row")}`} />
@@ -80,6 +84,10 @@ export function SchemaPanel({ schema }: { schema: Schema }) {
       <p className="muted">
         Each stream has a companion whose name ends in <code>_late</code>, with the facts that came
         after their time was closed. Its clock is one more column, <code>recorded</code>.
+      </p>
+      <p className="muted">
+        A line such as <code>.late scan 15m</code> has your rules count those that came within that
+        time. A stream that is marked late has its own default.
       </p>
     </div>
   );

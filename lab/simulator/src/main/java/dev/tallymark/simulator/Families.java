@@ -50,7 +50,7 @@ final class Families {
   Change.AddProgram member(String name) {
     String text = OUT + dice.among(drawn).replace("$T", Integer.toString(dice.between(1, 6)));
     long since = workload.eventTime(dice.percent(40) ? 0 : dice.between(1, 12));
-    return new Change.AddProgram(name, text, since, true);
+    return new Change.AddProgram(name, workload.perhapsLate(text, dice), since, true);
   }
 
   private String withConstants(String shape) {

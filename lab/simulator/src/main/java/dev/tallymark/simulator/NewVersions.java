@@ -201,9 +201,11 @@ final class NewVersions {
   Change.AddProgram withLongWindows(String name) {
     while (true) {
       String drawn =
-          dice.percent(50)
-              ? Variants.member(dice.among(Variants.SILENCES), 6, dice.random())
-              : WindowedPrograms.of(dice.random());
+          workload.perhapsLate(
+              dice.percent(50)
+                  ? Variants.member(dice.among(Variants.SILENCES), 6, dice.random())
+                  : WindowedPrograms.of(dice.random()),
+              dice);
       String text = withWindows(drawn, LONG_WINDOW);
       var add = new Change.AddProgram(name, text, 0, true);
       if (!text.equals(drawn)

@@ -1,6 +1,8 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.Planner;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
@@ -17,6 +19,7 @@ import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.oracle.Fact;
@@ -237,10 +240,12 @@ final class ProgramModel {
     if (inOneProcess == null) {
       var source = new Source("program", version.source());
       Schema schema = Revisions.schema(version.schemaRevision());
+      Program rules = LateUnions.since(Language.check(schema, source).orElseThrow(), since);
       inOneProcess =
-          Compiler.compile(schema, source, new Layout.OneProcess())
+          Analyzer.analyze(rules)
+              .then(analysis -> Planner.plan(analysis, new Layout.OneProcess()))
               .value()
-              .orElseGet(() -> planOfUsedRules(Language.check(schema, source).orElseThrow()));
+              .orElseGet(() -> planOfUsedRules(rules));
     }
     return inOneProcess;
   }

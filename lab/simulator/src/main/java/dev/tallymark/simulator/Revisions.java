@@ -20,7 +20,11 @@ import java.util.stream.IntStream;
  * facts. A {@link Fact} has its values as a depot should store them.
  */
 final class Revisions {
+  /** The last that adds streams or columns. */
   static final int LAST = 2;
+
+  /** It declares {@code scan} late. */
+  static final int LATE = 3;
 
   /** New things are declared before old ones and between them, which must not renumber any. */
   private static final String FIRST_TEXT =
@@ -35,12 +39,15 @@ final class Revisions {
               .replace("scan(", "scan(note: symbol private = \"none\", grade: number = -1, ")
               .replace("cost: number = 5", "cost: number = 5, cause: symbol = \"dent\"");
 
+  private static final String LATE_TEXT =
+      SECOND_TEXT.replaceFirst("\\.stream scan\\(.*", "$0 late 3ms");
+
   private static final List<SchemaChanges> CHANGES = new ArrayList<>(List.of(SchemaChanges.NONE));
   private static final List<Schema> SCHEMAS = new ArrayList<>(List.of(Workload.SCHEMA));
 
   static {
     var known = new KnownSchema(Workload.SCHEMA);
-    for (String text : List.of(FIRST_TEXT, SECOND_TEXT)) {
+    for (String text : List.of(FIRST_TEXT, SECOND_TEXT, LATE_TEXT)) {
       known.learn(
           known.changes().followedBy(new Source("schema", text), known.newest()).orElseThrow());
       CHANGES.add(known.changes());
@@ -123,11 +130,15 @@ final class Revisions {
         : schema
             .relations()
             .filter(relation -> !relation.name().endsWith("_late"))
-            .map(Revisions::declaration)
+            .map(relation -> declaration(relation, schema))
             .collect(Collectors.joining());
   }
 
-  private static String declaration(Relation relation) {
+  private static String declaration(Relation relation, Schema schema) {
+    String end =
+        schema.lateness().get(relation.name()) instanceof Long millis
+            ? ") late " + millis + "ms\n"
+            : ")\n";
     String keyword = relation.kind() instanceof Relation.Stream ? ".stream " : ".static ";
     return relation.columns().stream()
         .map(
@@ -136,7 +147,7 @@ final class Revisions {
                     + ": "
                     + word(column.type())
                     + (column.role() == Column.Role.PLAIN ? "" : " " + word(column.role())))
-        .collect(Collectors.joining(", ", keyword + relation.name() + "(", ")\n"));
+        .collect(Collectors.joining(", ", keyword + relation.name() + "(", end));
   }
 
   private static String word(Enum<?> value) {

@@ -211,6 +211,7 @@ final class Scanner {
         done.accept(new Depot.Unavailable("it has not heard of the schema"));
         return;
       }
+      OptionalLong lateness = node.schema().latenessOf(stream);
       // As over HTTP, a row has every column that the node knows of.
       node.append(
           stream,
@@ -224,6 +225,9 @@ final class Scanner {
             // An owner replies before it tells those who watch its log.
             depot.follow(node.log());
             check(facts, stream, reply);
+            if (reply instanceof Depot.Acked acked && lateness.isPresent()) {
+              checkTooLate(facts, acked, lateness.getAsLong());
+            }
             done.accept(reply);
           });
     };
@@ -266,6 +270,20 @@ final class Scanner {
     }
     if (reply instanceof Depot.Acked) {
       depot.checkDurable();
+    }
+  }
+
+  private void checkTooLate(List<Fact> facts, Depot.Acked reply, long lateness) {
+    for (int line : reply.late()) {
+      Fact fact = facts.get(line);
+      boolean isTooLate =
+          depot.facts().stream()
+              .anyMatch(held -> isKept(fact, held) && held.clock() > fact.clock() + lateness);
+      Violation.check(
+          isTooLate == reply.tooLate().contains(line),
+          "a fact is too late by the stamp that it has",
+          fact,
+          reply);
     }
   }
 

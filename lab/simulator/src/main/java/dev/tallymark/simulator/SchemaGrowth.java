@@ -41,7 +41,12 @@ final class SchemaGrowth {
               "out(p, t) :- scan{parcel: p, at: t, note: \"none\"}.",
               "out(d, t) :- scan{depot: d, at: t}, !{ audit{at: u}, t < u, u <= t + 2 }.",
               "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, grade: g, at: u}, g < 0, t < u, u <= t + 3 }.",
-              "out(d, n) :- audit{depot: d, at: t}, n = count : { scan{depot: d, at: u}, t - 4 <= u, u <= t }."));
+              "out(d, n) :- audit{depot: d, at: t}, n = count : { scan{depot: d, at: u}, t - 4 <= u, u <= t }."),
+          List.of(
+              "out(p, g) :- scan{parcel: p, grade: g}.",
+              "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, lane: \"main\", at: u}, t < u, u <= t + 3 }.",
+              "out(d, n) :- scan{depot: d, at: t}, n = count : { scan{depot: d, at: u}, t - 2 <= u, u <= t }.",
+              ".late scan 0s\nout(l, r) :- scan_late{lane: l, recorded: r}."));
 
   private final Dice dice;
   private final World world;
@@ -49,6 +54,7 @@ final class SchemaGrowth {
   private final Operator operator;
   private final Collection<Scanner> scanners;
   private final Consumer<Change.AddProgram> deploy;
+  private final int last;
   private long revisions;
 
   /** {@code scanners} is a live view. */
@@ -60,6 +66,7 @@ final class SchemaGrowth {
       Collection<Scanner> scanners,
       Consumer<Change.AddProgram> deploy) {
     dice = new Dice(new SplittableRandom(seed ^ 0x5C4E3A));
+    last = seed >= Workload.FIRST_LATE_SEED ? Revisions.LATE : Revisions.LAST;
     world = cluster.world();
     this.shape = shape;
     this.operator = operator;
@@ -68,7 +75,7 @@ final class SchemaGrowth {
   }
 
   void start() {
-    if (dice.percent(20)) {
+    if (dice.percent(last == Revisions.LATE ? 60 : 20)) {
       grow(1);
     }
   }
@@ -89,7 +96,7 @@ final class SchemaGrowth {
           scanners.stream()
               .limit(6)
               .forEach(scanner -> send(scanner, revision, dice.between(2, 10)));
-          if (revision < Revisions.LAST) {
+          if (revision < last) {
             grow(revision + 1);
           }
         });
@@ -135,7 +142,7 @@ final class SchemaGrowth {
               clock,
               dice.among(List.of(5L, 9L)),
               dice.among(List.of("dent", "wet")));
-      return fact("damage", depot, clock, all.subList(0, 3 + revision));
+      return fact("damage", depot, clock, all.subList(0, 3 + Math.min(revision, Revisions.LAST)));
     }
     // Mostly one that the depot holds, and that an old program must not count again.
     List<Fact> scans = depot.facts().stream().filter(fact -> fact.stream().equals("scan")).toList();

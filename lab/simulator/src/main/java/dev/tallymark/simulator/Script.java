@@ -38,7 +38,10 @@ final class Script {
               for (Fact fact : facts) {
                 for (int copies = dice.percent(15) ? 2 : 1; copies > 0; copies--) {
                   long moment =
-                      time + (dice.percent(10) ? dice.between(-3, 8) : dice.between(0, allowance));
+                      time
+                          + (dice.percent(workload.hasLateness() ? 40 : 10)
+                              ? dice.between(-3, 8)
+                              : dice.between(0, allowance));
                   due.computeIfAbsent(Math.max(0, moment), _ -> new ArrayList<>()).add(fact);
                 }
               }

@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.random.LateCases;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.Variants;
 import dev.tallymark.oracle.random.WindowedPrograms;
@@ -50,6 +51,9 @@ final class Workload {
   /** Runs from this seed on blind every column that holds parcels, until the drills begin. */
   static final long FIRST_BLINDED_SEED = 1_000_000;
 
+  /** In runs from this seed on most programs have a lateness, and more facts come late. */
+  static final long FIRST_LATE_SEED = 60_000_000;
+
   private static final Schema BLINDED_SCHEMA =
       Language.schema(
               new Source(
@@ -70,11 +74,13 @@ final class Workload {
   private final Shape shape;
   private final Dice dice;
   private final boolean blinded;
+  private final boolean late;
   private final Map<String, List<List<Object>>> statics;
 
   private final Optional<String> theme;
 
-  Workload(Shape shape, Dice dice, boolean blinded) {
+  Workload(Shape shape, Dice dice, boolean blinded, boolean late) {
+    this.late = late;
     this.blinded = blinded;
     this.shape = shape;
     this.dice = dice;
@@ -113,6 +119,15 @@ final class Workload {
         .filter(_ -> random.nextInt(100) < RARE_THEME_PERCENT);
   }
 
+  boolean hasLateness() {
+    return late;
+  }
+
+  /** In a run with a lateness, mostly adds one to the program. */
+  String perhapsLate(String program, Dice own) {
+    return late && own.percent(85) ? LateCases.withLateness(program, own.random()) : program;
+  }
+
   boolean isBlinded() {
     return blinded;
   }
@@ -141,9 +156,11 @@ final class Workload {
       long seed = dice.random().nextLong();
       Case drawn = dice.percent(25) ? RandomCases.of(seed) : RandomCases.withoutLateStreams(seed);
       String text =
-          theme
-              .map(one -> Variants.member(one, 6, new SplittableRandom(seed)))
-              .orElse(drawn.program());
+          perhapsLate(
+              theme
+                  .map(one -> Variants.member(one, 6, new SplittableRandom(seed)))
+                  .orElse(drawn.program()),
+              dice);
       var source = new Source(name, text);
       var layout = new Layout.Fleet(shape.shards());
       if (!(shape.wallClock() && text.contains("tick("))
@@ -179,7 +196,7 @@ final class Workload {
         own.percent(30) || shapes.equals(Variants.SUMMARIES)
             ? LocalWork.ALL_ON_SHARDS
             : LocalWork.ON_SHARDS;
-    var source = new Source(name, Variants.member(own.among(shapes), 6, own.random()));
+    var source = new Source(name, perhapsLate(Variants.member(own.among(shapes), 6, own.random()), own));
     StartPoint startPoint =
         own.percent(30) ? StartPoint.at(eventTime(own.between(0, 15))) : StartPoint.BEGINNING;
     return new Change.AddProgram(name, source.text(), 0, true)
@@ -191,9 +208,11 @@ final class Workload {
   Change.AddProgram startingLater(String name, Dice own) {
     while (true) {
       String text =
-          own.percent(80)
-              ? WindowedPrograms.of(own.random())
-              : RandomCases.of(own.random().nextLong()).program();
+          perhapsLate(
+              own.percent(80)
+                  ? WindowedPrograms.of(own.random())
+                  : RandomCases.of(own.random().nextLong()).program(),
+              own);
       var startPoint =
           new StartPoint(
               eventTime(own.between(0, 15)),

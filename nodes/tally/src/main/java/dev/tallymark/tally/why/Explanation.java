@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param awaits the depots that have to close before the row can be decided
  * @param unreachable depots that did not reply, so that their facts were not looked at
  * @param covered the part of history that was looked at
+ * @param tooLate facts that bear on the row, but came too late to count
  */
 public record Explanation(
     Verdict verdict,
@@ -22,7 +23,8 @@ public record Explanation(
     boolean more,
     List<String> awaits,
     List<String> unreachable,
-    StartPoint covered) {
+    StartPoint covered,
+    List<Reason> tooLate) {
 
   /** For a partial row, the first of these that is true of any row that matches it. */
   public enum Verdict {

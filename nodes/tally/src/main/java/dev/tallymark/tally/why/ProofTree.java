@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +51,7 @@ final class ProofTree {
   private final Subject subject;
   private final TickArithmetic ticks;
   private final Deque<Task> tasks = new ArrayDeque<>();
+  private final List<List<Literal>> sought = new ArrayList<>();
   private int nodes;
   private long chars;
 
@@ -60,6 +62,11 @@ final class ProofTree {
 
   Deque<Task> tasks() {
     return tasks;
+  }
+
+  /** The bodies of its negations and aggregates, of which a further binding would matter. */
+  List<List<Literal>> sought() {
+    return sought;
   }
 
   Reason answer(String relation, List<Term> row) {
@@ -82,6 +89,9 @@ final class ProofTree {
       if (node.add(refutation)) {
         ask(refutation, inside(negation, found), WITNESS_SAMPLE, found);
       }
+    }
+    if (!fate.awaits().isEmpty()) {
+      phase.negations().forEach(negation -> noteSought(negation, found));
     }
     if (fate.failed() && fate.witnessed().isEmpty()) {
       node.add(failure(phase, found));
@@ -110,6 +120,10 @@ final class ProofTree {
               .map(values -> new Found(search.body(), values, task.above))
               .limit(task.sample)
               .toList();
+      if (!usable.isEmpty() && task.node.kind() == Reason.Kind.FACT) {
+        task.node.markLate("recorded", usable.getFirst().values.values().iterator().next());
+        return true;
+      }
       if (!usable.isEmpty()) {
         search.rule().ifPresent(rule -> task.node.withText(textOf(rule.span())));
         usable.forEach(found -> show(task.node, search, found));
@@ -167,19 +181,39 @@ final class ProofTree {
           expand(node, atom, found);
         }
       } else if (literal instanceof Literal.Negation negation) {
-        parent.add(nodeOf(Reason.Kind.ABSENT, negation, found.values));
+        if (parent.add(nodeOf(Reason.Kind.ABSENT, negation, found.values))) {
+          noteSought(negation, found);
+        }
       } else if (literal instanceof Literal.Aggregate aggregate) {
         Reason node = nodeOf(Reason.Kind.AGGREGATE, aggregate, found.values);
         Optional.ofNullable(found.values.get(aggregate.result())).ifPresent(node::setValue);
         if (parent.add(node)) {
+          noteSought(aggregate, found);
           ask(node, inside(aggregate, found), AGGREGATE_SAMPLE, found);
         }
       }
     }
   }
 
+  private void noteSought(Literal.Point point, Found found) {
+    sought.add(Subject.join(Subject.fixing(point.outer(), found.values), point.body()));
+  }
+
+  /** A rule does not tell a late fact from the others, so the fact is looked for among those. */
+  private void askWhetherLate(Reason fact, Found found) {
+    String stream = fact.relation().orElseThrow();
+    List<String> names = subject.relation(stream).columnNames();
+    var row = new ArrayList<Term>(subject.freshColumns(stream));
+    fact.row().forEach((name, value) -> row.set(names.indexOf(name), value));
+    List<Literal> late = List.of(TooLateFacts.lateAtom(subject, stream, row));
+    ask(fact, Search.of(subject, late, late, Optional.empty()), 1, found);
+  }
+
   /** Rules that do not recurse come first, since they end the tree soonest. */
   private void expand(Reason node, Literal.Atom atom, Found found) {
+    if (LateUnions.isUnion(atom.relation())) {
+      askWhetherLate(node, found);
+    }
     if (node.kind() != Reason.Kind.RULE) {
       return;
     }
@@ -237,13 +271,14 @@ final class ProofTree {
 
   private Reason nodeOf(Literal.Atom atom, Map<Variable, Term> values) {
     nodes++;
+    String relation = LateUnions.writtenName(atom.relation());
     Reason.Kind kind =
-        switch (subject.relation(atom.relation()).kind()) {
+        switch (subject.relation(relation).kind()) {
           case Relation.Stream _ -> Reason.Kind.FACT;
           case Relation.Derived _ -> Reason.Kind.RULE;
           default -> Reason.Kind.STATIC;
         };
-    return new Reason(kind, Optional.of(atom.relation()), counted(rowOf(atom, values)));
+    return new Reason(kind, Optional.of(relation), counted(rowOf(atom, values)));
   }
 
   private Map<String, Term> counted(Map<String, Term> row) {

@@ -1,8 +1,10 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +30,8 @@ public final class Reason {
   }
 
   private final Kind kind;
-  private final Optional<String> relation;
-  private final Map<String, Term> row;
+  private Optional<String> relation;
+  private Map<String, Term> row;
   private final List<Reason> because = new ArrayList<>();
   private Optional<String> text = Optional.empty();
   private Optional<Term> value = Optional.empty();
@@ -103,6 +105,14 @@ public final class Reason {
   Reason withText(String source) {
     text = Optional.of(source);
     return this;
+  }
+
+  /** For a fact that has turned out to be one of its stream's companion. */
+  void markLate(String column, Term recorded) {
+    var stamped = new LinkedHashMap<>(row);
+    stamped.put(column, recorded);
+    row = Collections.unmodifiableMap(stamped);
+    relation = relation.map(Schema::companionOf);
   }
 
   void setValue(Term result) {

@@ -170,10 +170,15 @@ final class TreeGrowth {
     }
   }
 
-  /** An aggregate may have had no input, and then a minimum has no value either. */
+  /**
+   * An aggregate may have had no input, and then a minimum has no value either. A fact may be
+   * punctual.
+   */
   private static boolean mayBeEmpty(ProofTree.Task task) {
     Reason.Kind kind = task.node().kind();
-    return kind == Reason.Kind.AGGREGATE || (kind == Reason.Kind.REFUTATION && task.sample() == 1);
+    return kind == Reason.Kind.AGGREGATE
+        || kind == Reason.Kind.FACT
+        || (kind == Reason.Kind.REFUTATION && task.sample() == 1);
   }
 
   private boolean isPartial(Probes.Outcome outcome) {

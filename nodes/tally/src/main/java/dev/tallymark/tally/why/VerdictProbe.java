@@ -32,6 +32,7 @@ final class VerdictProbe {
   private final List<String> answers = new ArrayList<>();
   private final List<Rule> alternatives = new ArrayList<>();
   private final List<Candidates> candidates = new ArrayList<>();
+  private final List<Literal> askedRow;
   private final ProbeProgram probe;
   private final Program program;
 
@@ -42,6 +43,7 @@ final class VerdictProbe {
     var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
     var given = new ArrayList<Literal>();
     row.forEach((column, value) -> given.add(Literals.equal(columns.get(column), value)));
+    askedRow = Subject.join(List.of(asked), given);
     probe = new ProbeProgram(subject);
     for (List<Literal> body : sourcesOf(asked)) {
       answers.add(probe.output(columns, Subject.join(body, given)));
@@ -71,6 +73,11 @@ final class VerdictProbe {
     return rules.size() < 2 || isRead || !BlindedColumns.anyIn(subject.program().schema())
         ? List.of(List.of(asked))
         : rules.stream().map(rule -> instance(rule, asked)).toList();
+  }
+
+  /** The row as a body. */
+  List<Literal> asked() {
+    return askedRow;
   }
 
   Program program() {

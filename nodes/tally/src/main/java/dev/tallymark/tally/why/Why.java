@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.lookback.Stretch;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -24,6 +25,7 @@ import dev.tallymark.tally.question.QuestionFailed;
 import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.replace.VersionDivider;
 import dev.tallymark.tally.why.Explanation.Verdict;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +59,9 @@ public final class Why {
 
   /** The stamp of the row, if a probe of this version has derived it. */
   private long derivedAt = Time.NEVER;
+
+  /** The row that a probe of this version has been asked about. */
+  private List<Literal> asked = List.of();
 
   public Why(Caller caller, Deployment deployment) {
     this(caller, deployment, deployment.history().getLast());
@@ -163,6 +168,7 @@ public final class Why {
     try {
       VerdictProbe probe =
           probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row));
+      asked = probe.asked();
       caller.charge(probes.compute(() -> guessesOf(probe)));
       long expired = namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough();
       RunScope scope = scopeOf(period);
@@ -295,7 +301,14 @@ public final class Why {
     Reason root = probes.compute(() -> tree.answer(output.name(), answers.getFirst()));
     root.markIncomplete();
     return new Explanation(
-        Verdict.DERIVED, number, List.of(root), answers.size() > 1, List.of(), List.of(), covered);
+        Verdict.DERIVED,
+        number,
+        List.of(root),
+        answers.size() > 1,
+        List.of(),
+        List.of(),
+        covered,
+        List.of());
   }
 
   private TickArithmetic ticks() {
@@ -373,7 +386,14 @@ public final class Why {
     }
     Verdict verdict = awaits.isEmpty() ? Verdict.NO_CANDIDATE : Verdict.WAITING;
     return new Explanation(
-        verdict, version.number(), List.of(), false, awaits, List.copyOf(unreachable), covered);
+        verdict,
+        version.number(),
+        List.of(),
+        false,
+        awaits,
+        List.copyOf(unreachable),
+        covered,
+        tooLate(verdict, tree, List.of()));
   }
 
   /** The probe has no close of a silent depot, but the program's own progress shows some. */
@@ -421,7 +441,25 @@ public final class Why {
         all.size() > most,
         awaits,
         List.copyOf(unreachable),
-        covered);
+        covered,
+        tooLate(verdict, tree, roots));
+  }
+
+  private List<Reason> tooLate(Verdict verdict, ProofTree tree, List<Reason> roots) {
+    var bodies = new ArrayList<>(tree.sought());
+    if (verdict != Verdict.DERIVED) {
+      bodies.addFirst(asked);
+    }
+    try {
+      return TooLateFacts.find(subject, probes, bodies, fleet.retention().expiredThrough());
+    } catch (QuestionFailed failed) {
+      if (failed.kind() == QuestionFailed.Kind.UNAVAILABLE) {
+        throw failed;
+      }
+      // The verdict stands, as it does when the facts behind it cannot be had.
+      roots.forEach(Reason::markIncomplete);
+      return List.of();
+    }
   }
 
   /** Whether the probe has had every fact that the program itself may have had. */

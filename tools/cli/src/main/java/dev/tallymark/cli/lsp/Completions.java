@@ -28,6 +28,8 @@ final class Completions {
 
   private static final Pattern AFTER_MODULE = Pattern.compile("\\b([a-zA-Z]\\w*\\.)\\w*\\z");
 
+  private static final Pattern AFTER_LATE = Pattern.compile("\\.late\\s+\\w*\\z");
+
   private static final int LOOK_BACK = 2_000;
 
   /** Each column is as it is declared: {@code at: time clock}. */
@@ -55,6 +57,16 @@ final class Completions {
           items.add(item(name, CompletionItemKind.Field, column, name + ": "));
         }
       }
+    } else if (AFTER_LATE
+        .matcher(draft.source().text())
+        .region(Math.max(0, offset - LOOK_BACK), offset)
+        .find()) {
+      relations.forEach(
+          (name, relation) -> {
+            if (relations.containsKey(Schema.companionOf(name))) {
+              items.add(item(name, CompletionItemKind.Struct, relation.toString(), name));
+            }
+          });
     } else {
       Matcher typed =
           AFTER_MODULE

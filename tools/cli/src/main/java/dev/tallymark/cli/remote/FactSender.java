@@ -14,15 +14,28 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends batches of rows to their depots, and notes what became of each. Threads may share it. */
 final class FactSender {
+  /** What a depot is asked to do with rows whose time is closed. */
+  enum LatePolicy {
+    BY_SCHEMA(""),
+    KEEP("?late=keep"),
+    REFUSE("?late=refuse");
+
+    private final String query;
+
+    LatePolicy(String query) {
+      this.query = query;
+    }
+  }
+
   private final Fleet fleet;
   private final Receipt receipt;
-  private final boolean keepLate;
+  private final LatePolicy policy;
   private final Map<String, Calls> sites = new ConcurrentHashMap<>();
 
-  FactSender(Fleet fleet, Receipt receipt, boolean keepLate) {
+  FactSender(Fleet fleet, Receipt receipt, LatePolicy policy) {
     this.fleet = fleet;
     this.receipt = receipt;
-    this.keepLate = keepLate;
+    this.policy = policy;
   }
 
   Calls site(String depot) {
@@ -34,7 +47,7 @@ final class FactSender {
     String depot = batch.getFirst().depot();
     Calls site = site(depot);
     int total = 0;
-    String path = "/v1/facts/" + RemoteCommand.segment(stream) + (keepLate ? "?late=keep" : "");
+    String path = "/v1/facts/" + RemoteCommand.segment(stream) + policy.query;
     for (List<FactRow> rows = batch; !rows.isEmpty(); ) {
       try {
         Posted posted = site.postLines(path, rows.stream().map(FactRow::fact).toList());
@@ -74,7 +87,10 @@ final class FactSender {
   private List<FactRow> withoutLate(List<FactRow> rows, JsonNode reply, Late why) {
     var late = new BitSet();
     reply.path("late").forEach(line -> late.set(line.asInt()));
-    late.stream().forEach(line -> receipt.late(rows.get(line), why));
+    var tooLate = new BitSet();
+    reply.path("too_late").forEach(line -> tooLate.set(line.asInt()));
+    late.stream()
+        .forEach(line -> receipt.late(rows.get(line), tooLate.get(line) ? Late.TOO_LATE : why));
     return IntStream.range(0, rows.size())
         .filter(line -> !late.get(line))
         .mapToObj(rows::get)

@@ -82,13 +82,17 @@ final class HistoryLoad {
   private long told = System.nanoTime();
 
   HistoryLoad(
-      Options options, Fleet fleet, Receipt receipt, boolean keepLate, Consumer<String> note) {
+      Options options,
+      Fleet fleet,
+      Receipt receipt,
+      FactSender.LatePolicy policy,
+      Consumer<String> note) {
     this.options = options;
     this.fleet = fleet;
     this.receipt = receipt;
-    this.keepLate = keepLate;
+    keepLate = policy == FactSender.LatePolicy.KEEP;
     this.note = note;
-    sender = new FactSender(fleet, receipt, keepLate);
+    sender = new FactSender(fleet, receipt, policy);
   }
 
   /** Returns a sentence on how it has left the depots. */

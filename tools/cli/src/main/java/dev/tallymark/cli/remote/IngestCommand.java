@@ -60,14 +60,17 @@ public final class IngestCommand extends RemoteCommand {
       description = "Or - for standard input.")
   private List<String> files = List.of();
 
-  // Keeps late facts in the stream's _late companion, where programs can read them. It is off so
-  // that an ack means that the fact is in the stream itself, and counts for its answers. Turn it on
-  // for rows whose time may be closed already (docs/runbook.md). The gain was not measured, and no
-  // journal entry covers this switch.
   @Option(
       names = "--keep-late",
-      description = "Rows whose time is closed go to STREAM_late, instead of being refused.")
+      description =
+          "Rows whose time is closed go to STREAM_late, as they do by default if the schema declares the stream late.")
   private boolean keepLate;
+
+  @Option(
+      names = "--refuse-late",
+      description =
+          "Rows whose time is closed are refused, even if the schema declares the stream late.")
+  private boolean refuseLate;
 
   @Option(
       names = "--late-rows",
@@ -147,7 +150,7 @@ public final class IngestCommand extends RemoteCommand {
     receipt = new Receipt(Optional.ofNullable(lateFile));
     StreamFiles reader = streams.reader(stream, reading, streams.calendar());
     checkFiles(fleet, reader);
-    var sender = new FactSender(fleet, receipt, keepLate);
+    var sender = new FactSender(fleet, receipt, latePolicy());
     boolean complete = false;
     try (var _ = receipt;
         var intake = new Intake(files, reader)) {
@@ -159,9 +162,7 @@ public final class IngestCommand extends RemoteCommand {
     } finally {
       report(complete);
     }
-    return receipt.count(Late.REFUSED) + receipt.count(Late.EXPIRED) == 0
-        ? Exit.DONE
-        : Exit.IN_PART;
+    return receipt.countsInFull() ? Exit.DONE : Exit.IN_PART;
   }
 
   /** Until the rows end, or some sender fails. Returns how many it has stored. */
@@ -210,11 +211,21 @@ public final class IngestCommand extends RemoteCommand {
               // The depots are about to follow the time of day.
               name -> streams.reader(name, reading, Calendar.REAL),
               SortedHistory.Limits.USUAL);
-      var load = new HistoryLoad(options, fleet, receipt, keepLate, this::note);
+      var load = new HistoryLoad(options, fleet, receipt, latePolicy(), this::note);
       String outcome = load.run(sorted);
       show(receipt.asJson().put("complete", true), () -> say(receipt.summary() + ". " + outcome));
-      return receipt.count(Late.EXPIRED) == 0 ? Exit.DONE : Exit.IN_PART;
+      return receipt.countsInFull() ? Exit.DONE : Exit.IN_PART;
     }
+  }
+
+  private FactSender.LatePolicy latePolicy() {
+    if (keepLate && refuseLate) {
+      throw Failure.usage("Give --keep-late or --refuse-late, and not both.");
+    }
+    if (keepLate) {
+      return FactSender.LatePolicy.KEEP;
+    }
+    return refuseLate ? FactSender.LatePolicy.REFUSE : FactSender.LatePolicy.BY_SCHEMA;
   }
 
   private StreamFiles.Options readingOptions() {
@@ -249,7 +260,8 @@ public final class IngestCommand extends RemoteCommand {
       }
       // Only its depot can say whether that row is too far ahead, so it goes before all others.
       if (!furthestAhead.isEmpty()) {
-        new FactSender(fleet, new Receipt(Optional.empty()), keepLate).send(stream, furthestAhead);
+        new FactSender(fleet, new Receipt(Optional.empty()), latePolicy())
+            .send(stream, furthestAhead);
       }
     } catch (Failure e) {
       show(receipt.asJson().put("complete", false), () -> {});

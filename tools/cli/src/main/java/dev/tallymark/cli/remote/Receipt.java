@@ -27,6 +27,7 @@ final class Receipt implements AutoCloseable {
   /** Why a row is not in its stream. */
   enum Late {
     KEPT("kept as late"),
+    TOO_LATE("kept, but too late to count"),
     REFUSED("late, and not stored"),
     EXPIRED("older than the retention, and not stored");
 
@@ -86,6 +87,11 @@ final class Receipt implements AutoCloseable {
 
   synchronized long count(Late why) {
     return late[why.ordinal()];
+  }
+
+  /** Whether every row is stored, and none of them too late. */
+  synchronized boolean countsInFull() {
+    return count(Late.TOO_LATE) + count(Late.REFUSED) + count(Late.EXPIRED) == 0;
   }
 
   synchronized String summary() {

@@ -12,7 +12,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code tallymark schema}. */
 @Command(
     name = "schema",
-    description = "Shows the fleet's schema, or adds streams, static relations and columns to it.",
+    description =
+        "Shows the fleet's schema, or adds streams, static relations, columns and `late` to it.",
     footer = {
       "%nFILE is the whole schema. It may only add, and a new column needs a default, as in `weight: number = 0`. Any other difference is refused, and changes nothing.",
       "Example: tallymark schema schema.dl"
@@ -38,7 +39,13 @@ public final class SchemaCommand extends RemoteCommand {
               .path("streams")
               .valueStream()
               .filter(stream -> !stream.path("late").asBoolean())
-              .forEach(stream -> say(".stream " + declaration(stream)));
+              .forEach(
+                  stream ->
+                      say(
+                          ".stream "
+                              + declaration(stream)
+                              + limit(stream, "offsite")
+                              + limit(stream, "late")));
           schema.path("statics").forEach(relation -> say(".static " + declaration(relation)));
         });
   }
@@ -57,6 +64,11 @@ public final class SchemaCommand extends RemoteCommand {
         .valueStream()
         .map(SchemaCommand::column)
         .collect(Collectors.joining(", ", relation.path("name").asString() + "(", ")"));
+  }
+
+  private static String limit(JsonNode stream, String word) {
+    long millis = stream.path(word + "_ms").asLong(-1);
+    return millis < 0 ? "" : " " + word + " " + (millis == 0 ? "0s" : Times.exactly(millis));
   }
 
   private static String column(JsonNode column) {

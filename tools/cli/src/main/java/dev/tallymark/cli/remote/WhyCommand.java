@@ -87,6 +87,10 @@ public final class WhyCommand extends RemoteCommand {
     if (reply.has("more")) {
       say("... and others. Give more columns to see them.");
     }
+    if (reply.has("too_late")) {
+      say("These facts came too late to count:");
+      reply.path("too_late").forEach(fact -> print(fact, "    "));
+    }
     if (reply.has("written_off")) {
       note(AnswerPrinter.withoutSites(AnswerPrinter.writtenOff(reply)));
     }

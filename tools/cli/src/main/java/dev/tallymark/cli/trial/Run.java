@@ -9,6 +9,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
@@ -38,6 +39,7 @@ final class Run {
   private final Plan plan;
   private final Engine engine;
   private final Set<Atom> facts = new HashSet<>();
+  private final Set<Atom> keptLate = new HashSet<>();
   private final Map<Atom, Arrival> answers = new LinkedHashMap<>();
   private Cut cut;
   private int line;
@@ -51,7 +53,6 @@ final class Run {
     plan.schema().statics().forEach(relation -> statics.put(relation.name(), new ArrayList<>()));
     var named = new ArrayList<String>();
     List<String> declared = List.of();
-    long since = Time.NEVER;
     for (Step step : test.steps()) {
       switch (step) {
         case Step.Fact(_, Atom atom) when isStatic(atom) ->
@@ -59,8 +60,7 @@ final class Run {
         case Step.Fact(_, Atom atom) -> named.add(atom.owner());
         case Step.Close close -> named.addAll(close.depots());
         case Step.Depots depots -> declared = depots.names();
-        case Step.Since start -> since = start.time();
-        case Step.Expectation _ -> {}
+        case Step.Since _, Step.Expectation _ -> {}
       }
     }
     var roster =
@@ -68,11 +68,19 @@ final class Run {
     cut = Cut.level(roster, Math.max(1, plan.schema().streams().size()), Time.NEVER);
     engine =
         Engines.create(
-            new Engine.Setup(plan.schema(), plan.stages().getFirst(), statics, since),
+            new Engine.Setup(plan.schema(), plan.stages().getFirst(), statics, sinceOf(test)),
             this::answered);
     line = test.line();
     engine.advance(cut);
     settle();
+  }
+
+  static long sinceOf(TestFile.Case test) {
+    long since = Time.NEVER;
+    for (Step step : test.steps()) {
+      since = step instanceof Step.Since start ? start.time() : since;
+    }
+    return since;
   }
 
   void play(Step step) {
@@ -130,7 +138,13 @@ final class Run {
   private void take(Atom fact) {
     int stream = plan.schema().streamNumber(fact.relation().name());
     long closed = cut.through(stream, known(fact.owner()));
+    if (keptLate.contains(fact)) {
+      return;
+    }
     if (facts.add(fact) && fact.clock() <= closed) {
+      if (plan.schema().latenessOf(stream).isPresent() && keepsAsLate(fact, closed)) {
+        return;
+      }
       throw new Mistake(
           line,
           "this fact is late, so its depot would refuse it: %s has closed %s %s"
@@ -142,9 +156,35 @@ final class Run {
     engine.fact(stream, fact.encode());
   }
 
+  /** Stamps it as a depot with a manual clock does. */
+  private boolean keepsAsLate(Atom fact, long closed) {
+    int companion = plan.schema().streamNumber(Schema.companionOf(fact.relation().name()));
+    long floor = Math.max(closed, cut.through(companion, fact.owner()));
+    if (floor == Time.FOR_EVER) {
+      return false;
+    }
+    var values = new ArrayList<>(fact.values());
+    values.add(Optional.of(floor + 1));
+    take(new Atom(plan.schema().streams().get(companion), List.copyOf(values)));
+    return keptLate.add(fact);
+  }
+
+  /** A stream that is declared {@code late} takes its companion along. */
+  private boolean closes(Step.Close close, int stream) {
+    Schema schema = plan.schema();
+    return close.streams().isEmpty()
+        || close.streams().contains(stream)
+        || schema
+            .sourceOf(schema.streams().get(stream).name())
+            .map(source -> schema.streamNumber(source.name()))
+            .filter(
+                source -> schema.latenessOf(source).isPresent() && close.streams().contains(source))
+            .isPresent();
+  }
+
   private void close(Step.Close close) {
     for (int stream = 0; stream < cut.streams(); stream++) {
-      if (close.streams().isEmpty() || close.streams().contains(stream)) {
+      if (closes(close, stream)) {
         for (String depot : close.depots().isEmpty() ? cut.roster().names() : close.depots()) {
           cut = cut.after(stream, known(depot), close.through());
         }

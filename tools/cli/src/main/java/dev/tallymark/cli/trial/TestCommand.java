@@ -3,7 +3,6 @@ package dev.tallymark.cli.trial;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.cli.remote.Exit;
 import dev.tallymark.cli.remote.Failure;
@@ -11,8 +10,10 @@ import dev.tallymark.cli.source.ModuleFiles;
 import dev.tallymark.cli.source.Sources;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,9 +21,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -145,22 +148,22 @@ public final class TestCommand implements Callable<Integer> {
                     new Mistake(
                         1, "no schema.dl is near. Add a line `schema FILE`, or give --schema"));
     // What a fleet would refuse must not pass here.
-    Result<Plan> compiled =
+    Result<Program> checked =
         Language.schema(read(declared))
             .then(
                 known ->
                     Sources.explainForAFleet(known, source)
-                        .then(
-                            _ ->
-                                Result.of(
-                                    Compiler.compile(known, source, new Layout.OneProcess())
-                                        .orElseThrow(),
-                                    List.of())));
-    Plan plan = accepted(compiled);
+                        .then(_ -> Language.check(known, source)));
+    Program rules = accepted(checked);
+    var plans = new HashMap<Long, Plan>();
+    LongFunction<Plan> planSince =
+        since ->
+            plans.computeIfAbsent(since, _ -> Compiler.forGivenFacts(rules, since).orElseThrow());
     say(file.toString());
-    for (TestFile.Case test : tests.cases(plan)) {
+    for (TestFile.Case test : tests.cases(planSince.apply(Time.NEVER))) {
       if (test.name().contains(only)) {
-        attempt(file, () -> report(file, test, Judge.judge(plan, test)));
+        attempt(
+            file, () -> report(file, test, Judge.judge(planSince.apply(Run.sinceOf(test)), test)));
       }
     }
   }
