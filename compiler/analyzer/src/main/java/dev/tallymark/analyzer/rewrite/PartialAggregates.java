@@ -15,9 +15,11 @@ import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Literal.Point;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -104,7 +106,7 @@ public final class PartialAggregates {
     if (!(Groups.of(whole).orElse(null) instanceof Groups groups)
         || !homes.local(groups.members())
         || !Literals.points(whole.body()).stream().allMatch(homes.feeds()::fixed)
-        || analysis.needs().need(draft.asWritten(asked)).size() != 1) {
+        || !isOneWait(analysis.needs().need(draft.asWritten(asked)))) {
       return Optional.empty();
     }
     var identity = new HashSet<>(whole.over());
@@ -160,10 +162,21 @@ public final class PartialAggregates {
    */
   private boolean arrivesInTime(Groups groups, Term owner) {
     List<Wait> share = analysis.needs().settle(groups.members(), group(groups, owner));
-    return share.size() == 1
-        && share.getFirst() instanceof Wait.Close(_, Wait.One(var depot), var through)
+    return isOneWait(share)
+        && share.getFirst() instanceof Wait.Close(_, Wait.One(var depot), _)
         && depot.equals(owner)
-        && !through.isEmpty();
+        && share.stream().noneMatch(wait -> wait.through().isEmpty());
+  }
+
+  /** Under a lateness, the same depots must also close the stream's companion. */
+  private boolean isOneWait(List<Wait> need) {
+    return need.size() == 1
+        || (need.size() == 2
+            && need.getFirst() instanceof Wait.Close(var stream, var owners, _)
+            && need.getLast() instanceof Wait.Close late
+            && late.stream().equals(Schema.companionOf(stream))
+            && owners.equals(late.owners())
+            && LateUnions.areIn(analysis.program()));
   }
 
   private Aggregate split(Clause clause, Aggregate whole, Groups groups, Term owner) {

@@ -17,7 +17,9 @@ import org.antlr.v4.runtime.TokenStream;
 /** Says in an analyst's words why the parser stopped at the current token. */
 record SyntaxErrors(Places places, TokenStream tokens, int statementStart) {
   private static final List<String> DIRECTIVES =
-      List.of(".decl", ".import", ".output", ".input", ".type", ".state", ".late", ".stream", ".static");
+      List.of(
+          ".decl", ".import", ".output", ".input", ".type", ".state", ".late", ".stream",
+          ".static");
   private static final String DURATIONS =
       "a duration is a whole number and one of ms, s, m, h and d";
 

@@ -41,6 +41,7 @@ public sealed interface Statement {
 
   /** {@code .import parcels} */
   record Import(Name module, Span span) implements Statement {}
+
   /** {@code .late scan 15m} */
   record Late(Name stream, long millis, Span span) implements Statement {}
 
