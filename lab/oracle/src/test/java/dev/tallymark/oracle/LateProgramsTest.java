@@ -80,7 +80,8 @@ class LateProgramsTest {
                 Variants.JOINS,
                 Variants.COUNTS,
                 Variants.BY_KEYS,
-                Variants.LOCAL_COUNTS)
+                Variants.LOCAL_COUNTS,
+                Variants.SUMMARIES)
             .flatMap(List::stream)
             .toList();
     Case open =

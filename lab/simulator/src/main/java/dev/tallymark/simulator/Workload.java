@@ -196,7 +196,8 @@ final class Workload {
         own.percent(30) || shapes.equals(Variants.SUMMARIES)
             ? LocalWork.ALL_ON_SHARDS
             : LocalWork.ON_SHARDS;
-    var source = new Source(name, perhapsLate(Variants.member(own.among(shapes), 6, own.random()), own));
+    var source =
+        new Source(name, perhapsLate(Variants.member(own.among(shapes), 6, own.random()), own));
     StartPoint startPoint =
         own.percent(30) ? StartPoint.at(eventTime(own.between(0, 15))) : StartPoint.BEGINNING;
     return new Change.AddProgram(name, source.text(), 0, true)

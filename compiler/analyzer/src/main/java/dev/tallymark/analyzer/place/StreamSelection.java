@@ -23,8 +23,8 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
-import java.util.ArrayDeque;
 import dev.tallymark.language.rules.LateUnions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -88,7 +88,8 @@ record StreamSelection(
                 names.schema().streamNumber(name),
                 whole.arguments(),
                 atom,
-                rest, clocksOf(atom, names)));
+                rest,
+                clocksOf(atom, names)));
         continue;
       }
       List<Step> rules = atDepots.stream().filter(s -> s.head().relation().equals(name)).toList();
@@ -118,7 +119,8 @@ record StreamSelection(
 
   private static List<Term> clocksOf(Atom fact, Namespace names) {
     Term clock = fact.arguments().get(names.relation(fact.relation()).indexOf(Column.Role.CLOCK));
-    return Stream.concat(Stream.of(clock), LateUnions.ownClock(fact, names.schema()).stream()).toList();
+    return Stream.concat(Stream.of(clock), LateUnions.ownClock(fact, names.schema()).stream())
+        .toList();
   }
 
   /** The relation's columns that are columns of the fact, likeliest to name a thing first. */
