@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.engine.arrange.HintRoom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * heap, less what the higher lanes use, and less if programs keep much state of their own. For any
  * thread.
  */
-public final class ArrangementMemory {
+public final class ArrangementMemory implements HintRoom {
+  /** Hints take at most this fraction of the limit, and only what nothing else wants. */
+  private static final int HINT_PART = 4;
+
   /** Of the disk, for the answers and checkpoints. The highest lane may use most of it. */
   private static final long DISK_RESERVE_BYTES = 1_024 << 20;
 
@@ -18,6 +22,7 @@ public final class ArrangementMemory {
   private final long limitBytes;
   private final LongSupplier leftByPrograms;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong hintBytes = new AtomicLong();
   private final AtomicLong storedBytes = new AtomicLong();
   private final @Nullable ArrangementMemory higher;
 
@@ -41,6 +46,25 @@ public final class ArrangementMemory {
   /** The same, of their files. */
   public void addStored(long bytes) {
     storedBytes.addAndGet(bytes);
+  }
+
+  @Override
+  public boolean take(long bytes) {
+    long hints = hintsWithHigher() + bytes;
+    if (hints > limitBytes / HINT_PART || hints + usedWithHigher() > leftByPrograms.getAsLong()) {
+      return false;
+    }
+    hintBytes.addAndGet(bytes);
+    return true;
+  }
+
+  @Override
+  public void giveBack(long bytes) {
+    hintBytes.addAndGet(-bytes);
+  }
+
+  private long hintsWithHigher() {
+    return hintBytes.get() + (higher == null ? 0 : higher.hintsWithHigher());
   }
 
   public long limitBytes() {

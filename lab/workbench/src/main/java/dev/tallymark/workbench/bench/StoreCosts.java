@@ -18,6 +18,7 @@ import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementContext;
 import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.HintRoom;
 import dev.tallymark.engine.arrange.RowBatch;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.Language;
@@ -75,7 +76,8 @@ public final class StoreCosts {
   private StoreCosts(Schema schema, FileStore files, Workers workers) {
     this.schema = schema;
     this.files = files;
-    context = new ArrangementContext(files, workers, 7, ArrangementLimits.DEFAULT);
+    context =
+        new ArrangementContext(files, workers, 7, ArrangementLimits.DEFAULT, HintRoom.UNLIMITED);
     for (String name : List.of("scan", "dispatch", "packed", "customs")) {
       int stream = schema.streamNumber(name);
       List<Column> all = schema.streams().get(stream).columns();

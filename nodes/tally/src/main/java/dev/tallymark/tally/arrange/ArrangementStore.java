@@ -282,7 +282,7 @@ final class ArrangementStore {
   }
 
   private ArrangementContext newContext() {
-    return new ArrangementContext(place.files(), place.workers(), seed, limits);
+    return new ArrangementContext(place.files(), place.workers(), seed, limits, memory);
   }
 
   private SharedArrangement add(long id, Arrangement rows, long floor) {

@@ -155,6 +155,21 @@ class ArrangementsTest {
   }
 
   @Test
+  void joinsWhosePairsMustHaveNoWitness() {
+    List<String> shapes =
+        List.of(
+            """
+            out(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + #,
+                         !{ scan{parcel: p, at: v}, t < v, v < u }.""",
+            """
+            out(p, u) :- move{parcel: p, at: t, depot: d}, scan{parcel: p, at: u}, t < u, u <= t + 30,
+                         !{ scan{parcel: p, at: v, depot: e}, e != d, t < v, v < u + # }.""");
+    List<SharedTwinTrial.Use> uses =
+        trials(60, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::run);
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
   void recursionsThatSearchTheirLinksInPlace() {
     List<SharedTwinTrial.Use> uses = trials(120, random -> written(Variants.LINEAGES, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);

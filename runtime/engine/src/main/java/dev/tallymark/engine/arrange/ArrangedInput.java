@@ -49,6 +49,9 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** That of the stream which its candidates wait for. Without a delay, its own. */
   final int delayStream;
 
+  /** Whether a rule joins its rows with other arranged ones of their keys. */
+  final boolean joinsRows;
+
   /** The cut under which the engine has forgotten its own state, and drops repeats. */
   private @Nullable Cut settled;
 
@@ -56,6 +59,10 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
     this.read = read;
     this.table = table;
+    joinsRows =
+        read.triggers().stream()
+            .flatMap(trigger -> trigger.lookups().stream())
+            .anyMatch(lookup -> !lookup.negated());
     stream = read.spec().stream();
     stepMillis = Math.max(1, read.windowMillis() / RELEASES_PER_WINDOW);
     lagStreams =

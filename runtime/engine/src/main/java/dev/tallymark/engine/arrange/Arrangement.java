@@ -34,6 +34,9 @@ public final class Arrangement {
   /** Stands for no position, and for no key. It is below every real one. */
   static final long NONE = KeyIds.NONE;
 
+  /** Linking to so many rows takes a worker about a millisecond. */
+  private static final long LINKS_A_STEP = 16_384;
+
   private final ArrangementSpec spec;
   private final ArrangementContext context;
   private final long serial;
@@ -42,6 +45,7 @@ public final class Arrangement {
   private final RowDecoder decoder;
   private final RowExpiry expiry;
 
+  private final NextRows nextRows;
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
   private final SiftFamilies families = new SiftFamilies();
@@ -70,6 +74,7 @@ public final class Arrangement {
     segments = table.segments();
     var stream = (Relation.Stream) schema.streams().get(spec.stream()).kind();
     expiry = new RowExpiry(table, stream.offsite());
+    nextRows = new NextRows(this);
   }
 
   /** The arrangement as it was flushed, here or on a peer. It maps the files, and reads no row. */
@@ -95,6 +100,7 @@ public final class Arrangement {
   /** Discards the files that are half written. It may not be used again. */
   public void close() {
     table.close();
+    nextRows.clear();
   }
 
   public ArrangementSpec spec() {
@@ -141,6 +147,7 @@ public final class Arrangement {
   /** Tells those who listen of the rows from this position on. */
   private void announce(long first) {
     watches.hear(first, head(), position -> hashOfKey(get(position, keyColumn())), context.workers);
+    var _ = nextRows.extend(2 * (head() - first));
   }
 
   /** Whether these are whole rows with the right types. {@link #append} cannot undo a part. */
@@ -163,9 +170,12 @@ public final class Arrangement {
     expiry.keepOnlyThrough(segmentStart, clock);
   }
 
-  /** Takes one short step of merging or purging files, and says whether there was one. */
+  /**
+   * Takes one short step of merging or purging files, or of linking rows, and says whether there
+   * was one.
+   */
   public boolean compactSome() {
-    return table.compactSome();
+    return table.compactSome() || nextRows.extend(LINKS_A_STEP * context.workers.count());
   }
 
   /** Every position below this one has been dropped. */
@@ -246,6 +256,19 @@ public final class Arrangement {
   /** See {@link RowTable#touch}. */
   long touch(long position) {
     return table.touch(position);
+  }
+
+  NextRows nextRows() {
+    return nextRows;
+  }
+
+  /** See {@link RowTable#readLinks}. */
+  void readLinks(long position, long[] into) {
+    table.readLinks(position, into);
+  }
+
+  long touchLink(long position) {
+    return table.touchLink(position);
   }
 
   /** See {@link Segment#touch}. */

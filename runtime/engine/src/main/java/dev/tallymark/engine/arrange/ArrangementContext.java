@@ -11,6 +11,7 @@ public final class ArrangementContext {
   final Workers workers;
   final long seed;
   final ArrangementLimits limits;
+  final HintRoom hintRoom;
   private long serials;
 
   /** Those that further programs may share. It is its own lock. */
@@ -20,16 +21,18 @@ public final class ArrangementContext {
   long appends;
 
   /** The seed hashes keys. A manifest opens only under the seed that it was written with. */
-  public ArrangementContext(FileStore files, Workers workers, long seed, ArrangementLimits limits) {
+  public ArrangementContext(
+      FileStore files, Workers workers, long seed, ArrangementLimits limits, HintRoom hintRoom) {
+    this.hintRoom = hintRoom;
     this.files = files;
     this.workers = workers;
     this.seed = seed;
     this.limits = limits;
   }
 
-  /** For arrangements that use one core. */
+  /** For arrangements that use one core, and have the heap to themselves. */
   public ArrangementContext(FileStore files, long seed, ArrangementLimits limits) {
-    this(files, Workers.ALONE, seed, limits);
+    this(files, Workers.ALONE, seed, limits, HintRoom.UNLIMITED);
   }
 
   long nextSerial() {

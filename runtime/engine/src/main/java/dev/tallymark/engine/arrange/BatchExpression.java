@@ -1,6 +1,7 @@
 package dev.tallymark.engine.arrange;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.engine.arrange.RowBatch.Selection;
@@ -68,7 +69,9 @@ sealed interface BatchExpression {
         for (int i = 0; i < selection.size; i++) {
           values[i] = arrangement.rowOf(batch.positions[selection.slots[i]]);
         }
-        arrangement.segmentAt(batch.positions[0]).gather(column, values, selection.size);
+        arrangement
+            .segmentAt(batch.positions[selection.slots[0]])
+            .gather(column, values, selection.size);
       }
       return values;
     }
@@ -90,6 +93,9 @@ sealed interface BatchExpression {
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
       long[] values = batch.vector(depth);
       for (int i = 0; i < selection.size; i++) {
+        values[i] = arrangement.touch(batch.partners[selection.slots[i]], column);
+      }
+      for (int i = 0; i < selection.size; i++) {
         values[i] = arrangement.get(batch.partners[selection.slots[i]], column);
       }
       return values;
@@ -103,6 +109,26 @@ sealed interface BatchExpression {
     @Override
     public byte[] text(RowBatch batch, int slot) {
       return arrangement.text(batch.partners[slot], column);
+    }
+  }
+
+  /** In a nested lookup, a term of the row and of its partner in the enclosing one. */
+  record Joined(BatchExpression term) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] values = term.evaluate(requireNonNull(batch.outer), selection, 0);
+      System.arraycopy(values, 0, batch.vector(depth), 0, selection.size);
+      return batch.vector(depth);
+    }
+
+    @Override
+    public boolean isSymbol() {
+      return term.isSymbol();
+    }
+
+    @Override
+    public byte[] text(RowBatch batch, int slot) {
+      return term.text(requireNonNull(batch.outer), slot);
     }
   }
 

@@ -96,60 +96,163 @@ sealed interface BatchOperator {
   }
 
   /**
+   * Keeps the rows that, with those of their keys which came before them, are so many from a clock
+   * on. It also keeps those of keys with many other rows, since it looks only so far.
+   */
+  record EarlierRows(Arrangement own, long count, BatchExpression leastClock)
+      implements BatchOperator {
+    @Override
+    public void apply(RowBatch batch, Selection selection) {
+      long[] least = leastClock.evaluate(batch, selection, 0);
+      long[] leastBySlot = batch.vector(1);
+      long[] lacking = batch.vector(2);
+      Selection walking = batch.searching;
+      walking.copy(selection);
+      for (int i = 0; i < walking.size; i++) {
+        int slot = walking.slots[i];
+        leastBySlot[slot] = least[i];
+        lacking[slot] = count;
+        batch.partners[slot] = batch.positions[slot];
+      }
+      for (int step = 0; step <= batch.limits.probeSteps() && walking.size > 0; step++) {
+        int kept = 0;
+        for (int i = 0; i < walking.size; i++) {
+          int slot = walking.slots[i];
+          long clock = own.get(batch.partners[slot], own.clockColumn());
+          lacking[slot] -= clock >= leastBySlot[slot] ? 1 : 0;
+          batch.partners[slot] = own.previous(batch.partners[slot]);
+          boolean goesOn = lacking[slot] > 0 && batch.partners[slot] >= own.tail();
+          batch.settled[slot] = goesOn || lacking[slot] <= 0;
+          walking.slots[kept] = slot;
+          kept += goesOn ? 1 : 0;
+        }
+        batch.work += walking.size;
+        walking.size = kept;
+        for (int i = 0; i < kept; i++) {
+          batch.prefetched += own.touch(batch.partners[walking.slots[i]]);
+        }
+      }
+      selection.keepWhere(batch.settled, true);
+    }
+  }
+
+  /**
    * A semi-join or an anti-join with the rows of the same key. All slots walk their keys' links
    * together, newest row first, and each stops at its first match. A slot whose key has too many
    * rows stays selected, since the engine can search such a key by time.
    *
    * @param own the arrangement of the batch's rows
    * @param searched the arrangement of their partners
-   * @param looksBack whether it may overlook the partners that came after a row, because those are
-   *     sifted too, and find it
+   * @param unless anti-joins that a row and its partner must pass together
    */
   record KeyLookup(
       boolean negated,
       Arrangement own,
       Arrangement searched,
       List<Filter> conditions,
-      boolean looksBack)
+      Walk walk,
+      List<KeyLookup> unless)
       implements BatchOperator {
-    KeyLookup withConditions(List<Filter> others) {
-      return new KeyLookup(negated, own, searched, others, looksBack);
+    /** Which rows of a key it tries, where they are in the row's own arrangement. */
+    enum Walk {
+      NEWEST_FIRST,
+      /**
+       * It may overlook those that came after the row, because they are sifted too, and find it.
+       */
+      ONLY_BACK,
+      /** A few that came just before the row, which need no search for its key, and then all. */
+      PREVIOUS_FIRST,
+      /** The same with its {@link NextRows}. */
+      NEXT_FIRST
+    }
+
+    private static final int NEIGHBOUR_STEPS = 4;
+
+    /** So many partners are tried against so many witnesses each. */
+    static final int NESTED_STEPS = 12;
+
+    KeyLookup with(List<Filter> others, List<KeyLookup> nested) {
+      return new KeyLookup(negated, own, searched, others, walk, nested);
     }
 
     KeyLookup lookingBack() {
-      return new KeyLookup(negated, own, searched, conditions, !negated);
+      return new KeyLookup(
+          negated, own, searched, conditions, negated ? walk : Walk.ONLY_BACK, unless);
     }
 
     @Override
     public void apply(RowBatch batch, Selection selection) {
+      search(batch, selection, batch.limits.probeSteps());
+    }
+
+    private void search(RowBatch batch, Selection selection, int steps) {
       Selection searching = batch.searching;
-      Selection matching = batch.matching;
       selection.mark(batch.settled, false);
       searching.copy(selection);
-      if (looksBack && own == searched) {
-        System.arraycopy(
-            batch.positions, 0, batch.partners, 0, searching.slots[searching.size - 1] + 1);
-      } else {
-        recallLastRows(batch, searching);
-      }
-      dropExhausted(batch, searching);
-      for (int step = 0; step < batch.limits.probeSteps() && searching.size > 0; step++) {
-        matching.copy(searching);
-        for (int i = 0; i < conditions.size() && matching.size > 0; i++) {
-          conditions.get(i).apply(batch, matching);
-        }
-        matching.mark(batch.settled, true);
+      boolean goesForward = walk == Walk.NEXT_FIRST && !own.nextRows().isEmpty();
+      if (own == searched && (goesForward || walk == Walk.PREVIOUS_FIRST)) {
+        startAtOwnRows(batch);
+        stepOn(batch, goesForward);
+        tryPartners(batch, Math.min(steps, NEIGHBOUR_STEPS), goesForward);
+        searching.copy(selection);
         searching.keepWhere(batch.settled, false);
-        for (int i = 0; i < searching.size; i++) {
-          int slot = searching.slots[i];
-          batch.partners[slot] = searched.previous(batch.partners[slot]);
-        }
+      }
+      if (own == searched && walk == Walk.ONLY_BACK) {
+        startAtOwnRows(batch);
+      } else if (searching.size > 0) {
+        recallLastRows(batch, searching);
         dropExhausted(batch, searching);
       }
+      tryPartners(batch, steps, false);
       if (!negated) {
         searching.mark(batch.settled, true);
       }
       selection.keepWhere(batch.settled, !negated);
+    }
+
+    private static void startAtOwnRows(RowBatch batch) {
+      int end = batch.searching.slots[batch.searching.size - 1] + 1;
+      System.arraycopy(batch.positions, 0, batch.partners, 0, end);
+    }
+
+    /** Settles the searching slots that find a match within so many steps. */
+    private void tryPartners(RowBatch batch, int steps, boolean forward) {
+      Selection searching = batch.searching;
+      Selection matching = batch.matching;
+      for (int step = 0; step < steps && searching.size > 0; step++) {
+        matching.copy(searching);
+        for (int i = 0; i < conditions.size() && matching.size > 0; i++) {
+          conditions.get(i).apply(batch, matching);
+        }
+        if (step < NESTED_STEPS) {
+          dropRefuted(batch, matching, Math.min(steps, NESTED_STEPS));
+        }
+        matching.mark(batch.settled, true);
+        searching.keepWhere(batch.settled, false);
+        stepOn(batch, forward);
+      }
+    }
+
+    private void stepOn(RowBatch batch, boolean forward) {
+      Selection searching = batch.searching;
+      for (int i = 0; i < searching.size && !forward; i++) {
+        batch.prefetched += searched.touchLink(batch.partners[searching.slots[i]]);
+      }
+      for (int i = 0; i < searching.size; i++) {
+        long partner = batch.partners[searching.slots[i]];
+        batch.partners[searching.slots[i]] =
+            forward ? searched.nextRows().after(partner) : searched.previous(partner);
+      }
+      dropExhausted(batch, searching);
+    }
+
+    private void dropRefuted(RowBatch batch, Selection matching, int steps) {
+      for (int i = 0; i < unless.size() && matching.size > 0; i++) {
+        RowBatch pairs = batch.nest(matching);
+        unless.get(i).search(pairs, pairs.rows, steps);
+        matching.copy(pairs.rows);
+        batch.work += pairs.work;
+      }
     }
 
     private void recallLastRows(RowBatch batch, Selection selection) {
@@ -186,9 +289,6 @@ sealed interface BatchOperator {
         kept += batch.partners[slots[i]] >= searched.tail() ? 1 : 0;
       }
       selection.size = kept;
-      for (int i = 0; i < kept; i++) {
-        batch.prefetched += searched.touch(batch.partners[slots[i]]);
-      }
     }
   }
 }

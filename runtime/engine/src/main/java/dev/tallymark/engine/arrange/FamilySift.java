@@ -48,13 +48,14 @@ final class FamilySift {
     this.families = families;
     this.rows = rows;
     this.shape = shape;
-    verdictsLast =
-        searchesOf(shape)
-            .allMatch(
-                one ->
-                    one instanceof BatchOperator.KeyLookup lookup
-                        && (lookup.negated() || lookup.looksBack()));
+    verdictsLast = searchesOf(shape).allMatch(FamilySift::lasts);
     guards = ConstantGuards.of(shape);
+  }
+
+  private static boolean lasts(BatchOperator search) {
+    return search instanceof BatchOperator.KeyLookup lookup
+        ? lookup.walk() != BatchOperator.KeyLookup.Walk.NEWEST_FIRST
+        : search instanceof BatchOperator.EarlierRows;
   }
 
   /** Filters alone cost less than sharing them would. */

@@ -1,6 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -35,31 +34,24 @@ final class HistorySkip {
     for (ArrangedInput input : all) {
       input.table().setSkippedBefore(isNew ? 0 : input.table().arrangement().head());
     }
-    if (possible
-        && all.stream().anyMatch(one -> one.read().onlyAnswers() && joinsRows(one.read()))) {
+    if (possible && all.stream().anyMatch(one -> one.read().onlyAnswers() && one.joinsRows)) {
       recentKeys =
           RecentKeys.join(all.stream().map(one -> one.table().arrangement()), start).orElse(null);
     }
   }
 
-  private static boolean joinsRows(ArrangedRead read) {
-    return read.triggers().stream()
-        .flatMap(trigger -> trigger.lookups().stream())
-        .anyMatch(lookup -> !lookup.negated());
-  }
-
   /** Queues the rows that have come and may matter, of those with a clock from {@code from} on. */
-  void queueNewRows(TriggerCursor cursor, ArrangedRead read, long from) {
+  void queueNewRows(TriggerCursor cursor, boolean joinsRows, long from) {
     if (possible
         && from > start
         && inputs.stream().allMatch(one -> one.firstIncomplete() > start)) {
       close();
     }
-    if (!possible || from > start || (siftedNewRows && joinsRows(read))) {
+    if (!possible || from > start || (siftedNewRows && joinsRows)) {
       cursor.queueNewRows(from);
     } else {
       cursor.queueNewRows(Saturating.add(start, 1));
-      if (joinsRows(read)) {
+      if (joinsRows) {
         inputs.forEach(one -> one.table().setSkippedBefore(one.table().arrangement().head()));
       }
     }

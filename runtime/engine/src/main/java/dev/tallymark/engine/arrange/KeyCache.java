@@ -9,22 +9,35 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An ordinary engine that runs some {@link KeyedSteps} on the keys that have had rows lately.
  *
- * <p>It is given no cuts, and is thrown away when it has taken enough rows. A key that it lacks is
- * loaded from the arrangement, and what follows from those earlier rows is not sent again. Hot keys
- * put that off until as many rows have come as they took to load, so none is quadratic.
+ * <p>It is given no cuts, and is thrown away when it has taken enough rows. The earlier rows that
+ * it lacks of a key are loaded from the arrangement, and what follows from those is not sent again.
+ * Hot keys put that off until as many rows have come as they took to load, so none is quadratic.
  */
 final class KeyCache {
   private static final int FUEL_PER_TURN = 1_024;
+
+  /** The rows of a key from one back to another, which is not among them. */
+  private static final class Gap {
+    final long loaded;
+    long next;
+
+    Gap(long next, long loaded) {
+      this.next = next;
+      this.loaded = loaded;
+    }
+  }
 
   private final Engine.Setup setup;
   private final String source;
@@ -34,7 +47,9 @@ final class KeyCache {
   /** Hears of each row once, and not when it is loaded again. */
   private final Consumer<byte[]> onNewRow;
 
-  private final LongOpenHashSet keys = new LongOpenHashSet();
+  /** By key, the last row that was added. The engine has the earlier ones too, or will soon. */
+  private final Long2LongOpenHashMap keys = new Long2LongOpenHashMap(0);
+
   private @Nullable Engine engine;
   private long rowsTaken;
 
@@ -44,8 +59,8 @@ final class KeyCache {
   /** The rows that wait for their keys to be loaded. */
   private final LongArrayList newRows = new LongArrayList(0);
 
-  /** Of each of those keys that has more to load, the next row. */
-  private final LongArrayList earlierRows = new LongArrayList(0);
+  /** The stretches of their keys' links that have yet to be loaded. */
+  private final List<Gap> gaps = new ArrayList<>(0);
 
   private int linksWalked;
   private long floor;
@@ -74,11 +89,6 @@ final class KeyCache {
     this.onNewRow = onNewRow;
   }
 
-  /** If so, every further row of the key must be added. */
-  boolean has(long key) {
-    return keys.contains(key);
-  }
-
   boolean isBusy() {
     return running || !newRows.isEmpty();
   }
@@ -98,9 +108,9 @@ final class KeyCache {
     for (int i = 0; i < batch.rows.size; i++) {
       long row = batch.positions[batch.rows.slots[i]];
       newRows.add(row);
-      if (keys.add(rows.get(row, rows.keyColumn()))) {
-        earlierRows.add(rows.previous(row));
-      }
+      long key = rows.get(row, rows.keyColumn());
+      gaps.add(new Gap(rows.previous(row), keys.getOrDefault(key, Arrangement.NONE)));
+      keys.put(key, row);
     }
     floor = from;
     linksWalked = 0;
@@ -133,7 +143,7 @@ final class KeyCache {
     rowsTaken = 0;
     debt = 0;
     newRows.clear();
-    earlierRows.clear();
+    gaps.clear();
     running = false;
   }
 
@@ -151,21 +161,22 @@ final class KeyCache {
     int hot = batch.limits.hotKeyRows();
     var wanted = new LongArrayList();
     int walked = 0;
-    earlierRows.removeIf(row -> row < rows.tail());
-    while (!earlierRows.isEmpty() && walked + earlierRows.size() <= batch.limits.batchRows()) {
-      for (int i = 0; i < earlierRows.size(); i++) {
-        batch.prefetched += rows.touch(earlierRows.getLong(i));
+    Predicate<Gap> isFilled = gap -> gap.next <= gap.loaded || gap.next < rows.tail();
+    gaps.removeIf(isFilled);
+    while (!gaps.isEmpty() && walked + gaps.size() <= batch.limits.batchRows()) {
+      for (Gap gap : gaps) {
+        batch.prefetched += rows.touch(gap.next);
       }
-      for (int i = 0; i < earlierRows.size(); i++) {
-        long row = earlierRows.set(i, rows.previous(earlierRows.getLong(i)));
-        if (rows.get(row, rows.clockColumn()) >= floor) {
-          wanted.add(row);
+      for (Gap gap : gaps) {
+        if (rows.get(gap.next, rows.clockColumn()) >= floor) {
+          wanted.add(gap.next);
         }
+        gap.next = rows.previous(gap.next);
       }
-      walked += earlierRows.size();
+      walked += gaps.size();
       linksWalked++;
-      debt += linksWalked < hot ? 0 : (long) earlierRows.size() * (linksWalked == hot ? hot : 1);
-      earlierRows.removeIf(row -> row < rows.tail());
+      debt += linksWalked < hot ? 0 : (long) gaps.size() * (linksWalked == hot ? hot : 1);
+      gaps.removeIf(isFilled);
     }
     var _ = give(wanted, batch);
     batch.work += (long) walked * RowBatch.VALUES_PER_FUEL;

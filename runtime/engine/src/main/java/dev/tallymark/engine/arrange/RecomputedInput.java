@@ -1,14 +1,24 @@
 package dev.tallymark.engine.arrange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.KeyedSteps;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.Due;
-import dev.tallymark.engine.arrange.RowBatch.Selection;
+import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
+import dev.tallymark.engine.arrange.BatchExpression.Constant;
+import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
+import dev.tallymark.engine.arrange.BatchOperator.EarlierRows;
+import dev.tallymark.engine.arrange.BatchOperator.Filter;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.storage.row.Segment;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -38,6 +48,10 @@ final class RecomputedInput extends ArrangedInput {
 
   private @Nullable RecentKeys recentKeys;
   private boolean hasMetNewRows;
+
+  /** Discards the rows whose keys have too few. */
+  private @Nullable Sieve sieve;
+
   private long oldThrough;
 
   /** False once every old row has been taken. One that comes after that is a repeat. */
@@ -76,6 +90,8 @@ final class RecomputedInput extends ArrangedInput {
     oldThrough = Math.max(start, settledThrough());
     awaitsOldRows = oldThrough != Time.NEVER;
     hasMetNewRows = false;
+    sieve =
+        new Sieve(rows(), List.of(steps.leastRows() > 1 ? List.of(enoughRows()) : List.of()), true);
     if (awaitsOldRows) {
       recentKeys = RecentKeys.join(Stream.of(rows()), oldThrough).orElse(null);
     }
@@ -84,8 +100,23 @@ final class RecomputedInput extends ArrangedInput {
     queueNewRows();
   }
 
+  /** A row outlasts those that it derives something with, so none of them is a window earlier. */
+  private BatchOperator enoughRows() {
+    var clock = new OwnColumn(rows(), rows().clockColumn());
+    long window = read().windowMillis();
+    return new EarlierRows(
+        rows(),
+        steps.leastRows(),
+        window == RetentionLag.UNBOUNDED
+            ? new Constant(Time.NEVER)
+            : new Arithmetic(Functor.SUBTRACT, clock, new Constant(window)));
+  }
+
   @Override
   void close() {
+    if (sieve != null) {
+      sieve.close();
+    }
     cache.clear();
     bounds.clear();
     leaveRecentKeys();
@@ -193,67 +224,21 @@ final class RecomputedInput extends ArrangedInput {
         recentKeys != null && segment.earliest() <= oldThrough
             ? recentKeys.select(rows, batch, first, end)
             : OptionalLong.empty();
-    position = chosen.orElseGet(() -> batch.selectRange(first, end));
-    keepWanted(batch, floor);
+    position = chosen.orElseGet(() -> requireNonNull(sieve).select(batch, first, end));
+    long firstNew = after(oldThrough);
+    new Filter(
+            Operator.GREATER_OR_EQUAL,
+            new OwnColumn(rows, rows.clockColumn()),
+            new Constant(awaitsOldRows ? floor : Math.max(floor, firstNew)))
+        .apply(batch, batch.rows);
+    if (segment.earliest() < firstNew) {
+      new EarlierRows(rows, 1, new Constant(firstNew)).apply(batch, batch.rows);
+    }
+    requireNonNull(sieve).sift(batch);
     if (batch.rows.size > 0) {
       cache.add(batch, floor);
     }
     return (int) (position - first);
-  }
-
-  /** Leaves the rows from which something new may follow, and all those of the cache's keys. */
-  private void keepWanted(RowBatch batch, long floor) {
-    Arrangement rows = rows();
-    long firstNew = after(oldThrough);
-    long least = awaitsOldRows ? floor : Math.max(floor, firstNew);
-    Selection doubtful = batch.untested;
-    doubtful.size = 0;
-    batch.rows.mark(batch.passed, false);
-    for (int i = 0; i < batch.rows.size; i++) {
-      int slot = batch.rows.slots[i];
-      if (rows.get(batch.positions[slot], rows.clockColumn()) >= least) {
-        batch.passed[slot] = cache.has(rows.get(batch.positions[slot], rows.keyColumn()));
-        doubtful.slots[doubtful.size] = slot;
-        doubtful.size += batch.passed[slot] ? 0 : 1;
-      }
-    }
-    keepKeysWith(1, firstNew, doubtful, batch);
-    keepKeysWith(steps.leastRows(), floor, doubtful, batch);
-    doubtful.mark(batch.passed, true);
-    batch.rows.keepWhere(batch.passed, true);
-  }
-
-  /**
-   * Keeps the rows that, with the earlier ones of their keys, are so many from a clock on. It also
-   * keeps those of keys with many other rows, since it looks only so far.
-   */
-  private void keepKeysWith(long count, long from, Selection selection, RowBatch batch) {
-    Arrangement rows = rows();
-    Selection walking = batch.searching;
-    long[] lacking = batch.vector(0);
-    walking.copy(selection);
-    for (int i = 0; i < walking.size; i++) {
-      lacking[walking.slots[i]] = count;
-      batch.partners[walking.slots[i]] = batch.positions[walking.slots[i]];
-    }
-    for (int step = 0; step <= batch.limits.probeSteps() && walking.size > 0; step++) {
-      int kept = 0;
-      for (int i = 0; i < walking.size; i++) {
-        int slot = walking.slots[i];
-        lacking[slot] -= rows.get(batch.partners[slot], rows.clockColumn()) >= from ? 1 : 0;
-        batch.partners[slot] = rows.previous(batch.partners[slot]);
-        boolean goesOn = lacking[slot] > 0 && batch.partners[slot] >= rows.tail();
-        batch.settled[slot] = goesOn || lacking[slot] <= 0;
-        walking.slots[kept] = slot;
-        kept += goesOn ? 1 : 0;
-      }
-      batch.work += walking.size;
-      walking.size = kept;
-      for (int i = 0; i < kept; i++) {
-        batch.prefetched += rows.touch(batch.partners[walking.slots[i]]);
-      }
-    }
-    selection.keepWhere(batch.settled, true);
   }
 
   private Arrangement rows() {

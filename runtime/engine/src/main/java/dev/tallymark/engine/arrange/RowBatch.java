@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The working memory of the batch operators. One serves all the programs of a thread, since no
@@ -56,7 +57,7 @@ public final class RowBatch {
   final Selection passing;
   final Selection searching;
   final Selection matching;
-  final LookupCache lookups = new LookupCache();
+  final LookupCache lookups;
   final ConstantGuards.Marks marks = new ConstantGuards.Marks();
   final KeyProbe probe;
 
@@ -74,8 +75,19 @@ public final class RowBatch {
   /** It keeps the compiler from dropping the loads that run ahead. */
   long prefetched;
 
+  /** That of the lookup which this one's is nested in. */
+  final @Nullable RowBatch outer;
+
+  private @Nullable RowBatch inner;
+
   public RowBatch(ArrangementLimits limits) {
+    this(limits, null);
+  }
+
+  private RowBatch(ArrangementLimits limits, @Nullable RowBatch outer) {
     this.limits = limits;
+    this.outer = outer;
+    lookups = outer == null ? new LookupCache() : outer.lookups;
     int capacity = limits.batchRows();
     rows = new Selection(capacity);
     untested = new Selection(capacity);
@@ -87,6 +99,19 @@ public final class RowBatch {
     partners = new long[capacity];
     passed = new boolean[capacity];
     settled = new boolean[capacity];
+  }
+
+  /** Some of its rows in the same slots of another batch, where they can have other partners. */
+  RowBatch nest(Selection some) {
+    if (inner == null) {
+      inner = new RowBatch(limits, this);
+    }
+    inner.rows.copy(some);
+    for (int i = 0; i < some.size; i++) {
+      inner.positions[some.slots[i]] = positions[some.slots[i]];
+    }
+    inner.work = 0;
+    return inner;
   }
 
   /** So many slots have been given their positions. */

@@ -61,6 +61,8 @@ final class SiftedInput extends ArrangedInput {
   private @Nullable JoinedKeys joinedKeys;
   private @Nullable SummarySift summary;
   private DueRows dueRows;
+  private final LongSupplier firstUnsifted = this::firstUnsifted;
+  private @Nullable NextRows followed;
 
   /** The time of day affects only how early rows are sifted. */
   SiftedInput(
@@ -151,6 +153,10 @@ final class SiftedInput extends ArrangedInput {
       queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
     }
+    if (cursor != null && cursor.filter().followsNextRows()) {
+      followed = table.arrangement().nextRows();
+      followed.addUser(firstUnsifted);
+    }
     List<Trigger> joined = triggers(true);
     if (!joined.isEmpty()) {
       eagerCursor = new TriggerCursor(table.arrangement(), newFilter(joined), 0);
@@ -163,6 +169,10 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   void close() {
+    if (followed != null) {
+      followed.removeUser(firstUnsifted);
+      followed = null;
+    }
     if (cursor != null) {
       cursor.close();
       cursor = null;
@@ -351,7 +361,7 @@ final class SiftedInput extends ArrangedInput {
 
   private void queueFrom(long clock, TriggerCursor target) {
     if (read.onlyAnswers()) {
-      history.queueNewRows(target, read, clock);
+      history.queueNewRows(target, joinsRows, clock);
     } else {
       target.queueNewRows(clock);
     }

@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
+import dev.tallymark.engine.arrange.BatchOperator.EarlierRows;
 import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
 import dev.tallymark.language.core.Functor;
@@ -34,10 +35,13 @@ final class Thresholds {
     return switch (operator) {
       case Filter filter -> replace(filter, 1, with);
       case KeyLookup lookup ->
-          lookup.withConditions(
+          lookup.with(
               lookup.conditions().stream()
                   .map(condition -> replace(condition, lookup.negated() ? -1 : 1, with))
-                  .toList());
+                  .toList(),
+              lookup.unless().stream().map(nested -> (KeyLookup) replace(nested, with)).toList());
+      case EarlierRows(Arrangement own, long count, BatchExpression leastClock) ->
+          new EarlierRows(own, with.of(count, -1), replace(leastClock, -1, with));
       default -> operator;
     };
   }
@@ -83,8 +87,14 @@ final class Thresholds {
   }
 
   private static BatchOperator envelope(BatchOperator loose, BatchOperator tight) {
-    if (!(loose instanceof KeyLookup lookup && lookup.negated())) {
+    if (!(loose instanceof KeyLookup lookup)) {
       return loose;
+    }
+    if (!lookup.negated()) {
+      Iterator<KeyLookup> nested = ((KeyLookup) tight).unless().iterator();
+      return lookup.with(
+          lookup.conditions(),
+          lookup.unless().stream().map(one -> (KeyLookup) envelope(one, nested.next())).toList());
     }
     Stream<Filter> haveValues =
         ((KeyLookup) tight)
@@ -93,6 +103,6 @@ final class Thresholds {
                 .flatMap(condition -> Stream.of(condition.left(), condition.right()))
                 .filter(term -> term instanceof Arithmetic)
                 .map(Filter::hasValue);
-    return lookup.withConditions(Stream.concat(lookup.conditions().stream(), haveValues).toList());
+    return lookup.with(Stream.concat(lookup.conditions().stream(), haveValues).toList(), List.of());
   }
 }

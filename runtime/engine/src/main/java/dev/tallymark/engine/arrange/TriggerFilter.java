@@ -34,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -71,6 +72,7 @@ final class TriggerFilter {
    */
   private Sieve backward;
 
+  private final boolean isDelayed;
   private final long leastClock;
 
   private final Optional<VariableWait> variableWait;
@@ -87,6 +89,7 @@ final class TriggerFilter {
     own = requireNonNull(tables.get(read.relation()));
     sifted = own.arrangement();
     variableWait = read.variableWait();
+    isDelayed = read.delay().isPresent();
     var pipelines = new ArrayList<List<BatchOperator>>();
     for (Trigger trigger : triggers) {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
@@ -184,29 +187,72 @@ final class TriggerFilter {
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
     var tested = new HashSet<>(trigger.filters());
     for (Lookup lookup : cheapestFirst(trigger.lookups())) {
-      ArrangedTable table = requireNonNull(tables.get(lookup.atom().relation()));
-      Arrangement searched = table.arrangement();
       var inner = new Scope(scope.known);
-      inner.bind(lookup.atom(), table, column -> new PartnerColumn(searched, column));
-      inner.test(
-          lookup.conditions().stream()
-              .filter(one -> lookup.negated() || !tested.contains(one))
-              .toList());
-      lookup.listed().stream()
-          .filter(one -> lookup.negated() || !scope.known.containsKey(one.value()))
-          .forEach(inner::test);
-      var partnerClock = new PartnerColumn(searched, searched.clockColumn());
-      if (table.since() > own.since() || !isNoEarlier(partnerClock, inner.filters)) {
-        inner.filters.add(
-            new Filter(Operator.GREATER_OR_EQUAL, partnerClock, new Constant(table.since())));
-      }
-      // A variable that only the enclosing join binds must not be taken for the negation's own.
-      if (!lookup.negated()
-          || (inner.isExact && scope.known.keySet().containsAll(lookup.outer()))) {
-        pipeline.add(new KeyLookup(lookup.negated(), sifted, searched, inner.filters, false));
-      }
+      compile(lookup, inner, tested)
+          .map(
+              one ->
+                  one.negated() ? one : one.with(one.conditions(), nested(trigger, scope, inner)))
+          .ifPresent(pipeline::add);
     }
     return pipeline;
+  }
+
+  /**
+   * The anti-joins that need a partner's values too, as that for the next scan of a parcel does.
+   */
+  private List<KeyLookup> nested(Trigger trigger, Scope row, Scope pair) {
+    var joined = new HashMap<>(pair.known);
+    joined.replaceAll(
+        (name, value) ->
+            row.known.containsKey(name) ? value : value.map(BatchExpression.Joined::new));
+    return trigger.lookups().stream()
+        .filter(one -> one.negated() && !row.known.keySet().containsAll(one.outer()))
+        .flatMap(one -> compile(one, new Scope(joined), Set.of()).stream())
+        .toList();
+  }
+
+  /** Empty for an anti-join that the operators cannot evaluate exactly. It extends the scope. */
+  private Optional<KeyLookup> compile(Lookup lookup, Scope inner, Set<Comparison> tested) {
+    ArrangedTable table = requireNonNull(tables.get(lookup.atom().relation()));
+    Arrangement searched = table.arrangement();
+    Set<Variable> given = Set.copyOf(inner.known.keySet());
+    inner.bind(lookup.atom(), table, column -> new PartnerColumn(searched, column));
+    inner.test(
+        lookup.conditions().stream()
+            .filter(one -> lookup.negated() || !tested.contains(one))
+            .toList());
+    lookup.listed().stream()
+        .filter(one -> lookup.negated() || !given.contains(one.value()))
+        .forEach(inner::test);
+    var partnerClock = new PartnerColumn(searched, searched.clockColumn());
+    if (table.since() > own.since() || !isNoEarlier(partnerClock, inner.filters)) {
+      inner.filters.add(
+          new Filter(Operator.GREATER_OR_EQUAL, partnerClock, new Constant(table.since())));
+    }
+    // A variable that only the enclosing join binds must not be taken for the negation's own.
+    return !lookup.negated() || (inner.isExact && given.containsAll(lookup.outer()))
+        ? Optional.of(
+            new KeyLookup(
+                lookup.negated(), sifted, searched, inner.filters, walkOf(lookup), List.of()))
+        : Optional.empty();
+  }
+
+  /** The witness that a candidate has waited for is likely to have come after it. */
+  private KeyLookup.Walk walkOf(Lookup lookup) {
+    if (!lookup.negated()) {
+      return KeyLookup.Walk.NEWEST_FIRST;
+    }
+    return isDelayed ? KeyLookup.Walk.NEXT_FIRST : KeyLookup.Walk.PREVIOUS_FIRST;
+  }
+
+  boolean followsNextRows() {
+    return whole.pipelines().stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            one ->
+                one instanceof KeyLookup lookup
+                    && lookup.walk() == KeyLookup.Walk.NEXT_FIRST
+                    && lookup.searched() == sifted);
   }
 
   /**
@@ -253,11 +299,17 @@ final class TriggerFilter {
       case Filter filter -> nodesOf(filter.left()) + nodesOf(filter.right());
       case Membership membership -> nodesOf(membership.symbol());
       case KeyTest _ -> 1;
+      case BatchOperator.EarlierRows _ -> ArrangementLimits.DEFAULT.probeSteps();
       case KeyLookup lookup ->
-          ArrangementLimits.DEFAULT.probeSteps()
-              * (1
-                  + lookup.conditions().stream().mapToLong(TriggerFilter::worstValuesPerRow).sum());
+          ArrangementLimits.DEFAULT.probeSteps() * valuesPerStep(lookup)
+              + (long) KeyLookup.NESTED_STEPS
+                  * KeyLookup.NESTED_STEPS
+                  * lookup.unless().stream().mapToLong(TriggerFilter::valuesPerStep).sum();
     };
+  }
+
+  private static long valuesPerStep(KeyLookup lookup) {
+    return 1 + lookup.conditions().stream().mapToLong(TriggerFilter::worstValuesPerRow).sum();
   }
 
   /** The variables that have values so far, and the filters that have been compiled. */

@@ -104,7 +104,9 @@ class ArrangementTest {
     var byKey = List.copyOf(model.stream().collect(Collectors.groupingBy(List::getFirst)).values());
     try (var pool = Executors.newFixedThreadPool(3)) {
       var workers = new PooledWorkers(pool, 4);
-      var rows = new Arrangement(SCHEMA, SCANS, new ArrangementContext(files, workers, 1, SMALL));
+      var rows =
+          new Arrangement(
+              SCHEMA, SCANS, new ArrangementContext(files, workers, 1, SMALL, HintRoom.UNLIMITED));
       rows.append(pieces);
 
       var scan = new RowScan(rows);

@@ -89,6 +89,16 @@ class RecomputedInputTest {
   }
 
   @Test
+  void rowsThatWereTooFewCountOnceTheirWindowHasEnough() {
+    RecomputedInput input = startingAt(Time.NEVER);
+    scan("a", 1, 2, 3, 5_000_000, 5_000_001);
+    assertThat(handedBy(input)).containsExactly("a");
+
+    scan("a", 5_999_999);
+    assertThat(handedBy(input)).containsExactly("a");
+  }
+
+  @Test
   void aHotKeyIsNotQuadratic() {
     RecomputedInput input = startingAt(Time.NEVER);
     long[] work = new long[2];

@@ -149,6 +149,17 @@ class TriggerFilterTest {
   }
 
   @Test
+  void aRowPassesOnlyWithAPartnerThatNoRowLiesBetween() {
+    LongStream.of(10, 20, 30).forEach(at -> scan("steady", "d0", at, 1));
+    LongStream.of(10, 20, 40).forEach(at -> scan("paused", "d0", at, 1));
+    String nextIsLate =
+        "scan{parcel: p, at: t}, scan{parcel: p, at: u}, t + 15 < u, u < t + 99,"
+            + " !{ scan{parcel: p, at: v}, t < v, v < u }";
+
+    assertThat(survivorsOf(filterOf(nextIsLate, 0))).isNotEmpty().isSubsetOf(4L, 5L);
+  }
+
+  @Test
   void symbolsWithOneHashAreUnequal() {
     List<String> depots = Collisions.of(Symbols::wordOf);
     scan("a", depots.getFirst(), 10, 1);

@@ -44,7 +44,7 @@ public final class BlockBuilder {
     int skipped = at % Lines.PAYLOAD_BYTES;
     for (int done = 0; done < length; line += Lines.BYTES, skipped = 0) {
       int part = Math.min(length - done, Lines.PAYLOAD_BYTES - skipped);
-      System.arraycopy(source, from + done, bytes, line + skipped, part);
+      Spans.copy(source, from + done, bytes, line + skipped, part);
       done += part;
     }
   }

@@ -66,7 +66,7 @@ public final class PackedTexts {
 
   /** Copies a string, whose {@link #length} the caller has asked for. */
   public void read(int index, int length, byte[] into, int at) {
-    System.arraycopy(prefix, 0, into, at, prefix.length);
+    Spans.copy(prefix, 0, into, at, prefix.length);
     block.read(firstLine, startOf(index), length - prefix.length, into, at + prefix.length);
   }
 
@@ -82,8 +82,8 @@ public final class PackedTexts {
     block.read(firstLine, start, startOf(to) - start, into, stored);
     for (int index = from, next = at; index < to; index++) {
       int rest = startOf(index + 1) - start;
-      System.arraycopy(prefix, 0, into, next, prefix.length);
-      System.arraycopy(into, stored, into, next + prefix.length, rest);
+      Spans.copy(prefix, 0, into, next, prefix.length);
+      Spans.copy(into, stored, into, next + prefix.length, rest);
       spans[firstSpan + index - from] = Spans.of(next, prefix.length + rest);
       next += prefix.length + rest;
       stored += rest;

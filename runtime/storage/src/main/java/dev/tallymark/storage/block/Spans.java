@@ -25,4 +25,21 @@ public final class Spans {
   public static boolean equal(byte[] a, long inA, byte[] b, long inB) {
     return Arrays.equals(a, start(inA), end(inA), b, start(inB), end(inB));
   }
+
+  /** As {@link System#arraycopy}, whose call costs several times the copying of a usual key. */
+  public static void copy(byte[] source, int from, byte[] into, int at, int length) {
+    if (length == 1) {
+      into[at] = source[from];
+    } else if (length >= Long.BYTES && length <= 3 * Long.BYTES) {
+      int last = length - Long.BYTES;
+      long a = (long) Lines.ARRAY_WORD.get(source, from);
+      long b = (long) Lines.ARRAY_WORD.get(source, from + last / 2);
+      long c = (long) Lines.ARRAY_WORD.get(source, from + last);
+      Lines.ARRAY_WORD.set(into, at, a);
+      Lines.ARRAY_WORD.set(into, at + last / 2, b);
+      Lines.ARRAY_WORD.set(into, at + last, c);
+    } else {
+      System.arraycopy(source, from, into, at, length);
+    }
+  }
 }

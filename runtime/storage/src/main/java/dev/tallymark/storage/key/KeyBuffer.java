@@ -22,6 +22,16 @@ final class KeyBuffer implements KeyTable {
   private int size;
   private byte[] texts = {};
   private int textBytes;
+  private int expectedKeys;
+  private int expectedBytes;
+
+  /** An empty one that will take as much room at once, which spares it the growing. */
+  KeyBuffer successor() {
+    var next = new KeyBuffer();
+    next.expectedKeys = size;
+    next.expectedBytes = textBytes + textBytes / 8;
+    return next;
+  }
 
   int size() {
     return size;
@@ -32,14 +42,14 @@ final class KeyBuffer implements KeyTable {
   }
 
   long heapBytes() {
-    return size == 0 ? 0 : (long) Long.BYTES * slots.length + texts.length;
+    return homeBits == 0 ? 0 : (long) Long.BYTES * slots.length + texts.length;
   }
 
   /** Adds a key, in place of any that had its id. */
   void put(long id, long state, byte[] source, long span) {
     int length = Spans.length(span);
-    texts = ByteArrays.grow(texts, textBytes + length, textBytes);
-    System.arraycopy(source, Spans.start(span), texts, textBytes, length);
+    texts = ByteArrays.grow(texts, Math.max(expectedBytes, textBytes + length), textBytes);
+    Spans.copy(source, Spans.start(span), texts, textBytes, length);
     insert(id, state, Spans.of(textBytes, length));
     textBytes += length;
   }
@@ -68,7 +78,8 @@ final class KeyBuffer implements KeyTable {
 
   /** It must have room before keys are put in, or those that come in order would pile up. */
   void makeRoom(int keys) {
-    int neededBits = Long.SIZE - Long.numberOfLeadingZeros(3L * (size + keys) / 2);
+    int neededBits =
+        Long.SIZE - Long.numberOfLeadingZeros(3L * Math.max(expectedKeys, size + keys) / 2);
     if (neededBits <= homeBits) {
       return;
     }
@@ -121,7 +132,7 @@ final class KeyBuffer implements KeyTable {
 
   @Override
   public void readText(int place, int length, byte[] into, int at) {
-    System.arraycopy(texts, Spans.start(slots[place + SPAN]), into, at, length);
+    Spans.copy(texts, Spans.start(slots[place + SPAN]), into, at, length);
   }
 
   @Override

@@ -49,7 +49,7 @@ final class KeyEntries {
   /** Adds a key of a source whose keys are only nearly in order. */
   void insert(long id, long state, byte[] source, long span) {
     int textAt = extend(1, Spans.length(span));
-    System.arraycopy(source, Spans.start(span), texts, textAt, Spans.length(span));
+    Spans.copy(source, Spans.start(span), texts, textAt, Spans.length(span));
     int at = size - 1;
     for (; at > merged && ids[at - 1] > id; at--) {
       ids[at] = ids[at - 1];

@@ -67,6 +67,13 @@ public final class KeyIndex {
     clearBuffers(head);
   }
 
+  /** The same, when as many keys are likely to follow. */
+  public void flushFull(long head) {
+    KeyBuffer[] full = buffers.clone();
+    flush(head);
+    Arrays.setAll(buffers, i -> full[i].successor());
+  }
+
   /** Opens the runs that were written when the rows reached this position. */
   public void open(In in, long head) {
     runs.read(in);

@@ -64,7 +64,7 @@ public final class NewKeys {
       for (int i = piece.starts[firstPartition]; i < piece.starts[endPartition]; i++) {
         int place = bins[(int) ((piece.ids[i] - firstId) >>> shift)]++;
         int length = Spans.length(piece.spans[i]);
-        System.arraycopy(piece.texts, Spans.start(piece.spans[i]), texts, textAt, length);
+        Spans.copy(piece.texts, Spans.start(piece.spans[i]), texts, textAt, length);
         ids[place] = piece.ids[i];
         spans[place] = Spans.of(textAt, length);
         positions[place] = position + piece.rows[i];

@@ -39,24 +39,28 @@ public final class BufferedSegment implements Segment {
   private long latest = Long.MIN_VALUE;
   private long textBytes;
 
-  BufferedSegment(long start, List<ColumnKind> kinds) {
+  BufferedSegment(long start, List<ColumnKind> kinds, int capacity) {
     this.start = start;
     this.kinds = kinds;
     words = new long[kinds.size()][0];
     texts = new byte[kinds.size()][0][];
     indexes = Stream.generate(RowsByWord::new).limit(kinds.size()).toArray(RowsByWord[]::new);
+    reserve(capacity);
   }
 
   /** Adds rows, which must be filled before anything reads them. */
   void extend(int rows, int mostRows) {
     size += rows;
     if (size > words[0].length) {
-      int capacity = Math.min(mostRows, Math.max(size, 2 * words[0].length));
-      for (int column = 0; column < words.length; column++) {
-        words[column] = Arrays.copyOf(words[column], capacity);
-        if (kinds.get(column) == ColumnKind.SYMBOL) {
-          texts[column] = Arrays.copyOf(texts[column], capacity);
-        }
+      reserve(Math.min(mostRows, Math.max(size, 2 * words[0].length)));
+    }
+  }
+
+  private void reserve(int capacity) {
+    for (int column = 0; column < words.length; column++) {
+      words[column] = Arrays.copyOf(words[column], capacity);
+      if (kinds.get(column) == ColumnKind.SYMBOL) {
+        texts[column] = Arrays.copyOf(texts[column], capacity);
       }
     }
   }

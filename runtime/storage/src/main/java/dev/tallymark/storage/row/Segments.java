@@ -93,7 +93,8 @@ public final class Segments {
   public void extend(int count) {
     for (int left = count; left > 0; ) {
       if (rowOf(head) == 0) {
-        buffer.add(new BufferedSegment(head, kinds));
+        boolean followsFull = head > tail && at(head - 1).size() == limits.segmentRows();
+        buffer.add(new BufferedSegment(head, kinds, followsFull ? limits.segmentRows() : 0));
         makeRoomThrough(head);
         ring[slotOf(head)] = buffer.getLast();
       }

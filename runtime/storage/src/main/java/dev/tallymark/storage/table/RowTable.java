@@ -145,7 +145,7 @@ public final class RowTable {
       listener.accept(position);
       segments.packIfFull();
       if (keys.isFull(segments.head())) {
-        keys.flush(segments.head());
+        keys.flushFull(segments.head());
       }
     }
     return latest;
@@ -220,11 +220,22 @@ public final class RowTable {
     return distance == 0 ? KeyIds.NONE : position - distance;
   }
 
+  /** For consecutive rows of one segment, the distances to their previous ones, or zero. */
+  public void readLinks(long position, long[] into) {
+    int row = segments.rowOf(position);
+    segments.at(position).read(linkColumn, row, row + into.length, into);
+  }
+
   /** Loads the clock and the link of a row ahead of their use. The result means nothing. */
   public long touch(long position) {
     Segment segment = segments.at(position);
     int row = segments.rowOf(position);
     return segment.touch(row, clockColumn) + segment.touch(row, linkColumn);
+  }
+
+  /** The same for its link alone. */
+  public long touchLink(long position) {
+    return segments.at(position).touch(segments.rowOf(position), linkColumn);
   }
 
   void indexByClock(long key, long position) {
