@@ -138,7 +138,7 @@ class Run:
         where = self.random.choice(["", "", "", "&local_work=shards", "&local_work=shards", "&local_work=depots"])
         query = f"start={program.start}&priority={self.random.choice(LANES)}{where}"
         reply = self.admin("PUT", f"/v1/programs/{program.name}?{query}", program.text)
-        codes = [found["code"] for found in reply.json.get("diagnostics", []) if found["severity"] == "error"]
+        codes = [found.get("code", "") for found in reply.json.get("diagnostics", []) if found.get("severity") == "error"]
         self.count[" ".join(["deploy", str(reply.status), *codes[:1]])] += 1
         if reply.status in (200, 201):
             program.history.append(f"hour {self.hour}: {query}, runs at {reply.json.get('local_work')}")
