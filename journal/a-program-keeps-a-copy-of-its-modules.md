@@ -28,3 +28,4 @@ So it is pinned to the versions that it was deployed with. That must hold wherev
 - We meant to lex `a.b` as one name everywhere, as Soufflé does. But `x = y.next(1).` is the end of one rule and a fact today. The dot joins only after an imported name, or where a subgoal begins.
 - Renaming by tokens looked enough. A relation may share its name with a function or a variable, so the places come from the tree. They are found once, when the module is stored, and linking only copies text.
 - In a single text, a module could read or extend a relation of its importer. A fleet would refuse such a module, but `eval` would not have. `Imports` refuses it for both.
+- An independent test found that a program which ended in an unclosed `/*` was accepted, and the comment swallowed its module's first rules. Every part must now parse by itself.

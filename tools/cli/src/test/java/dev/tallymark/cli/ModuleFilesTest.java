@@ -61,6 +61,8 @@ class ModuleFilesTest {
       delimiter = '|',
       textBlock =
           """
+          .import m /* to do             | /* */ a(1).    | p.dl:2 | comment
+          .import m o(x) :- x = 1,       | a(1).          | p.dl:2 | error[syntax]
           .import other                  | a(1).          | p.dl:2 | unknown module `other`
           o(x) :- m.a(x).                | a(1).          | p.dl:2 | add the line `.import m`
           .import m o(x) :- m.aa(x).     | a(1).          | p.dl:2 | unknown relation `m.aa`

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.LinkedText;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
@@ -45,8 +47,13 @@ public final class Imports {
 
   /** Empty after an error, since each use of a missing module would be another. */
   public static Optional<Tree> check(Tree tree, Findings findings) {
+    String own = new LinkedText(tree.source().text()).ownText();
     return findings.attempt(
         () -> {
+          if (own.length() < tree.source().text().length()) {
+            // A comment or a rule that the program leaves open would go on in its first module.
+            var _ = Parser.parse(new Source(tree.source().name(), own), findings);
+          }
           var imports = new Imports(tree, findings);
           imports.follow(PROGRAM, new ArrayList<>(), new HashSet<>());
           tree.statements().forEach(imports::check);
