@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -103,10 +105,13 @@ public record RocksPlace(
       // With no mark to go by, only a record that the end of its file cuts short counts as torn.
       options.setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
     }
+    Map<Long, byte[]> copies = synced.isPresent() ? SyncMark.copies(store) : Map.of();
+    boolean endsEarly;
     try (RocksStore read = RocksStore.openToRead(store, settings, options)) {
       read.requireNoHole();
       long expected = synced.isPresent() ? synced.getAsLong() : lastLoggedWrite(store);
-      if (read.lastWrite() < expected) {
+      endsEarly = read.lastWrite() < expected;
+      if (!LongStream.rangeClosed(read.lastWrite() + 1, expected).allMatch(copies::containsKey)) {
         throw new Failure(
             Failure.Kind.CORRUPT,
             "the store ends at write %d, although it has had write %d"
@@ -114,6 +119,12 @@ public record RocksPlace(
       }
       if (everyBlock) {
         read.verify();
+      }
+    }
+    if (endsEarly) {
+      try (RocksStore opened = RocksStore.open(store, settings)) {
+        opened.requireNoHole();
+        opened.complete(copies);
       }
     }
   }

@@ -16,8 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +64,9 @@ final class RocksStore implements Store {
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
 
+  private final ExecutorService markThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("sync-mark").daemon().factory());
+  private long lastDurable;
   private List<SyncMark> witnessMarks = List.of();
   private Optional<PermitFile> permit = Optional.empty();
   private Optional<StoreWitness> witness = Optional.empty();
@@ -122,7 +129,8 @@ final class RocksStore implements Store {
   /** From now on each sync leaves a mark. All that the store has so far must be durable. */
   void markSyncs(Path directory) {
     try {
-      syncMark = SyncMark.open(directory, counter.last());
+      lastDurable = counter.last();
+      syncMark = SyncMark.open(directory, lastDurable);
     } catch (IOException e) {
       throw failure(e);
     }
@@ -271,17 +279,60 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void sync() {
+  public synchronized void sync() {
     try {
-      long last = counter.last();
-      db.syncWal();
-      if (syncMark != null) {
-        syncMark.raiseTo(last);
+      WriteCounter.Unsynced writes = counter.takeUnsynced();
+      // After a sync that failed, the copies begin too late.
+      if (syncMark != null
+          && writes.copies().orElse(null) instanceof WriteCopies copies
+          && copies.first() == lastDurable + 1) {
+        syncLogBeside(syncMark, copies);
+      } else {
+        db.syncWal();
+        if (syncMark != null) {
+          syncMark.raiseTo(writes.last());
+        }
       }
-      witnessMarks.forEach(mark -> tellWitness(mark, last));
+      lastDurable = writes.last();
+      witnessMarks.forEach(mark -> tellWitness(mark, lastDurable));
     } catch (RocksDBException e) {
       throw failure(e);
     } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private void syncLogBeside(SyncMark mark, WriteCopies copies) throws RocksDBException {
+    CompletableFuture<Optional<Failure>> marking =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                mark.raiseOver(copies);
+                return Optional.empty();
+              } catch (IOException e) {
+                return Optional.of(failure(e));
+              }
+            },
+            markThread);
+    Optional<Failure> failure;
+    try {
+      db.syncWal();
+    } finally {
+      failure = marking.join();
+    }
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  /** Makes the writes that follow its last again, durably, as far as there are copies of them. */
+  void complete(Map<Long, byte[]> copies) {
+    try {
+      while (copies.get(counter.last() + 1) instanceof byte[] copy) {
+        counter.repeat(unsynced, copy);
+      }
+      db.syncWal();
+    } catch (RocksDBException e) {
       throw failure(e);
     }
   }
@@ -399,6 +450,7 @@ final class RocksStore implements Store {
     scratch.close();
     files.close();
     db.close();
+    markThread.shutdown();
     if (syncMark != null) {
       syncMark.close();
     }

@@ -2,8 +2,10 @@ package dev.tallymark.server.host;
 
 import dev.tallymark.node.Disk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -26,6 +28,14 @@ final class WriteCounter {
 
   private final RocksDB db;
   private long last;
+
+  /** The latest writes that no sync has taken, while a mark has room for all of those. */
+  private List<byte[]> copies = new ArrayList<>();
+
+  private long bytesOfCopies;
+
+  /** What a sync has to make durable. It has no copies if they would be too large. */
+  record Unsynced(long last, Optional<WriteCopies> copies) {}
 
   WriteCounter(RocksDB db) {
     this.db = db;
@@ -58,6 +68,34 @@ final class WriteCounter {
     }
     db.write(options, edits);
     last++;
+    bytesOfCopies += WriteCopies.bytesFor(edits.getDataSize());
+    if (fitInAMark()) {
+      copies.add(edits.data());
+    }
+  }
+
+  /** The writes since the last call. */
+  synchronized Unsynced takeUnsynced() {
+    var taken =
+        new Unsynced(
+            last,
+            Optional.of(new WriteCopies(last + 1 - copies.size(), copies))
+                .filter(_ -> fitInAMark() && !copies.isEmpty()));
+    copies = new ArrayList<>();
+    bytesOfCopies = 0;
+    return taken;
+  }
+
+  private boolean fitInAMark() {
+    return WriteCopies.HEADER_BYTES + bytesOfCopies <= SyncMark.SLOT_BYTES;
+  }
+
+  /** Makes the next write again, from a copy that has its markers. */
+  synchronized void repeat(WriteOptions options, byte[] copy) throws RocksDBException {
+    try (var edits = new WriteBatch(copy)) {
+      db.write(options, edits);
+      last++;
+    }
   }
 
   /** The number of the write that a key marks, or 0 if it is no marker. */

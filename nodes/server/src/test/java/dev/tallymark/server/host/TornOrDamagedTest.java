@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,69 @@ class TornOrDamagedTest {
       assertThat(store.get(new byte[] {SYNCED_WRITES})).isEqualTo(value(SYNCED_WRITES));
       assertThat(store.get(new byte[] {SYNCED_WRITES + 20})).isNull();
     }
+  }
+
+  /** A power cut between the two syncs leaves the same as damage to the last of these writes. */
+  @ParameterizedTest
+  @EnumSource
+  void theLastSmallSyncsAreMadeAgainFromTheMarkAndEarlierOnesAreDamage(Harm harm)
+      throws IOException {
+    int[] begins = syncEachOfFiveWrites();
+    Files.write(log, harm.at(begins[2] + 20, whole));
+    assertDamaged();
+
+    Files.write(log, harm.at(begins[3] + 20, whole));
+    place.requireWhole();
+    try (Store store = place.openToRead()) {
+      assertThat(store.get(new byte[1])).isEqualTo(value(4));
+    }
+    try (Store store = place.open()) {
+      assertThat(store.get(new byte[1])).isEqualTo(value(4));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPowerCutMayTearBothTheLogAndItsCopy(Harm harm) throws IOException {
+    int[] begins = syncEachOfFiveWrites();
+    Path mark = log.resolveSibling(SyncMark.FILE);
+    Files.write(log, harm.at(begins[4] + 20, whole));
+    Files.write(mark, Harm.ZEROS.at(4_500, Files.readAllBytes(mark)));
+    try (Store store = place.open()) {
+      assertThat(store.get(new byte[1])).isEqualTo(value(3));
+    }
+  }
+
+  @Test
+  void theMarkKeepsNoValueBeyondTwoFurtherSyncs() throws IOException {
+    try (Store store = place.open()) {
+      for (byte[] value :
+          List.of("a private signer".repeat(50).getBytes(ISO_8859_1), new byte[1], new byte[1])) {
+        store.write(new Batch().put(new byte[1], value));
+        store.sync();
+      }
+    }
+    assertThat(log.resolveSibling(SyncMark.FILE)).content(ISO_8859_1).doesNotContain("signer");
+  }
+
+  /** Returns where each begins in the log. */
+  private int[] syncEachOfFiveWrites() throws IOException {
+    int[] begins = new int[5];
+    try (Store store = place.open()) {
+      log =
+          log.resolveSibling(
+              RocksPlace.namesIn(data.resolve("store")).stream()
+                  .filter(name -> name.endsWith(".log"))
+                  .toList()
+                  .getLast());
+      for (int number = 0; number < begins.length; number++) {
+        begins[number] = (int) Files.size(log);
+        store.write(new Batch().put(new byte[1], value(number)));
+        store.sync();
+      }
+    }
+    whole = Files.readAllBytes(log);
+    return begins;
   }
 
   @Test
