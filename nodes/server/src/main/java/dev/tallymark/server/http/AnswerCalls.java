@@ -1,13 +1,16 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.view.SiteTrouble;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -34,13 +37,16 @@ final class AnswerCalls {
   void answers(Exchange exchange) {
     Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
     Optional<String> cursor = exchange.header("Last-Event-ID").filter(id -> !id.isEmpty());
-    ProgramCalls.find(
-        session,
-        cursor.isPresent(),
+    Consumer<Deployment> stream =
         program -> {
           session.requireServing(tally -> tally.health(program.priority()));
           new AnswerStream(session, schema).start(program, cursor);
-        });
+        };
+    cursor.ifPresentOrElse(
+        given ->
+            ProgramCalls.findToResume(
+                session, program -> Answers.isCursorOf(program, given), stream),
+        () -> ProgramCalls.find(session, false, stream));
   }
 
   void page(Exchange exchange) {

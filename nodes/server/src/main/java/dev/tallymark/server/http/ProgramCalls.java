@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ final class ProgramCalls {
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
   private static final int CONFIRM_TRIES = 2;
+  private static final long RESUME_PATIENCE_MILLIS = 100;
   private static final int NODES_NAMED = 8;
 
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
@@ -159,23 +161,58 @@ final class ProgramCalls {
       Session<Tally> session, boolean hasCursor, int tries, Consumer<Deployment> then) {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
+        fresh -> findRefreshed(session, hasCursor, tries, fresh, then));
+  }
+
+  /**
+   * The same for a subscriber that resumes. It would have gone on without the catalog had it been
+   * at this node all along, so it does not wait for an election.
+   */
+  static void findToResume(
+      Session<Tally> session, Predicate<Deployment> isMeant, Consumer<Deployment> then) {
+    var settled = new AtomicBoolean();
+    session
+        .exchange()
+        .deadline(
+            RESUME_PATIENCE_MILLIS,
+            () -> {
+              if (!settled.get()
+                  && named(session).filter(isMeant).orElse(null) instanceof Deployment program
+                  && !session.ask(machines -> machines.role().isKnownToBeRemoved(program))) {
+                settled.set(true);
+                then.accept(program);
+              }
+            });
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
-          if (named(session).orElse(null) instanceof Deployment program
-              && (fresh || !session.ask(machines -> machines.role().isKnownToBeRemoved(program)))) {
-            if (fresh || hasCursor) {
-              then.accept(program);
-            } else {
-              checkName(session, program, then);
-            }
-          } else if (fresh) {
-            throw noSuchProgram(session);
-          } else if (tries > 1) {
-            find(session, hasCursor, tries - 1, then);
-          } else {
-            throw Problem.unavailable(
-                "it knows no such program, and cannot reach the catalog to be sure");
+          if (!settled.getAndSet(true)) {
+            findRefreshed(session, true, REFRESH_TRIES, fresh, then);
           }
         });
+  }
+
+  private static void findRefreshed(
+      Session<Tally> session,
+      boolean hasCursor,
+      int tries,
+      boolean fresh,
+      Consumer<Deployment> then) {
+    if (named(session).orElse(null) instanceof Deployment program
+        && (fresh || !session.ask(machines -> machines.role().isKnownToBeRemoved(program)))) {
+      if (fresh || hasCursor) {
+        then.accept(program);
+      } else {
+        checkName(session, program, then);
+      }
+    } else if (fresh) {
+      throw noSuchProgram(session);
+    } else if (tries > 1) {
+      find(session, hasCursor, tries - 1, then);
+    } else {
+      throw Problem.unavailable(
+          "it knows no such program, and cannot reach the catalog to be sure");
+    }
   }
 
   private static void checkName(

@@ -242,6 +242,10 @@ public final class Answers {
     return new Subscriber(fleetIdentity, logOf(program), bookmark, wake);
   }
 
+  public static boolean isCursorOf(Deployment program, String cursor) {
+    return Bookmark.parse(cursor).filter(mark -> mark.program() == program.origin()).isPresent();
+  }
+
   private boolean isThisFleet(OptionalLong identity) {
     return identity.orElse(fleetIdentity) == fleetIdentity;
   }
