@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitDisk implements Disk {
   private final Store store;
+  private final SharedSyncs syncs;
   private final Executor diskThread;
   private final Executor nodeThread;
   private final BooleanSupplier checked;
@@ -26,12 +27,14 @@ final class GroupCommitDisk implements Disk {
   private boolean syncing;
 
   GroupCommitDisk(Store store, Executor diskThread, Executor nodeThread) {
-    this(store, diskThread, nodeThread, () -> true);
+    this(new SharedSyncs(store), diskThread, nodeThread, () -> true);
   }
 
-  GroupCommitDisk(Store store, Executor diskThread, Executor nodeThread, BooleanSupplier checked) {
+  GroupCommitDisk(
+      SharedSyncs syncs, Executor diskThread, Executor nodeThread, BooleanSupplier checked) {
     this.checked = checked;
-    this.store = store;
+    this.syncs = syncs;
+    store = syncs.store();
     this.diskThread = diskThread;
     this.nodeThread = nodeThread;
   }
@@ -117,10 +120,11 @@ final class GroupCommitDisk implements Disk {
       return;
     }
     dirty = false;
+    Runnable sync = syncs.request();
     diskThread.execute(
         () -> {
           try {
-            store.sync();
+            sync.run();
             nodeThread.execute(() -> finish(group));
           } catch (Failure failure) {
             nodeThread.execute(

@@ -262,9 +262,10 @@ public final class Supervisor<R> {
     checked = whole;
     var sides = new ArrayList<SideThread>();
     var life = new Life(failure -> drop(store, sides, failure), halt);
+    var shared = new SharedSyncs(store);
     var disk =
         new GroupCommitDisk(
-            store, syncs, task -> loop.execute(() -> life.enter(task)), this::isChecked);
+            shared, syncs, task -> loop.execute(() -> life.enter(task)), this::isChecked);
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
     syncs.watch(clock);
@@ -294,7 +295,7 @@ public final class Supervisor<R> {
               side,
               freshRandom(),
               side,
-              new GroupCommitDisk(store, syncs, side),
+              new GroupCommitDisk(shared, syncs, side, () -> true),
               noFurther.with(workerPools.of(lane)));
         };
     var host = new Host(name, clock, freshRandom(), network, disk, threads);

@@ -58,6 +58,20 @@ class GroupCommitDiskTest {
   }
 
   @Test
+  void aSyncServesEveryThreadThatAskedBeforeItBeganAndNoOther() {
+    var shared = new SharedSyncs(store);
+    Runnable first = shared.request();
+    Runnable second = shared.request();
+    first.run();
+    Runnable third = shared.request();
+    second.run();
+    assertThat(store.calls).containsExactly("sync");
+
+    third.run();
+    assertThat(store.calls).containsExactly("sync", "sync");
+  }
+
+  @Test
   void aFailedSyncConfirmsNothing() {
     store.failures.add(Disk.Failure.Kind.FULL);
     commit("a");
