@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Site;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -166,8 +167,8 @@ final class Herald {
   private void changed() {
     Fleet fleet = copy.fleet();
     urgentVersion = fleet.onlyAddsProgramsTo(known) ? urgentVersion : fleet.version();
-    boolean isOfPrograms = fleet.onlyAddsProgramsTo(known) || fleet.onlyRemovesProgramsOf(known);
-    versionForAll = isOfPrograms && now() < changesGoOnUntil ? versionForAll : fleet.version();
+    versionForAll =
+        mayBeDeferred(fleet) && now() < changesGoOnUntil ? versionForAll : fleet.version();
     changesGoOnUntil = now() + deferralMillis();
     known = fleet;
     if (fleet.sites() != sitesKnown || !fleet.tallies().equals(talliesKnown)) {
@@ -177,6 +178,12 @@ final class Herald {
       fleet.sites().values().forEach(this::includeSite);
     }
     roundAt(now());
+  }
+
+  /** A depot hears no twin of a lane that it takes to be empty, and so would not know to ask. */
+  private boolean mayBeDeferred(Fleet next) {
+    return (next.onlyAddsProgramsTo(known) || next.onlyRemovesProgramsOf(known))
+        && Lane.BY_PRIORITY.stream().filter(next::hasRunsIn).allMatch(known::hasRunsIn);
   }
 
   private void includeSite(Site site) {

@@ -253,6 +253,18 @@ class CatalogTest {
   }
 
   @Test
+  void everyDepotOfALargeFleetHearsAtOnceOfTheFirstProgramOfALane() {
+    var cluster = new Cluster(6, 1, 100);
+    cluster.commit(add("first"));
+    cluster.world.run(30_000);
+
+    cluster.commit(new Change.RemoveProgram(1));
+    assertThat(cluster.agreesWithin(150)).isTrue();
+    cluster.commit(add("next"));
+    assertThat(cluster.agreesWithin(150)).isTrue();
+  }
+
+  @Test
   void snapshotsBoundTheLogAndReachAVoterThatWasCutOff() {
     var cluster = new Cluster(7, 3, 1);
     cluster.commit(add("first"));

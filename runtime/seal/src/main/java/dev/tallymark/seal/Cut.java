@@ -266,6 +266,10 @@ public final class Cut {
       if (isAsBefore(stream)) {
         continue;
       }
+      if (slowest[stream] == furthest[stream]) {
+        out.signed(slowest[stream]).natural(0);
+        continue;
+      }
       long base = majority(closes);
       out.signed(base).natural(Arrays.stream(closes).filter(time -> time != base).count());
       for (int depot = 0; depot < closes.length; depot++) {

@@ -32,6 +32,17 @@ final class Sealer {
   /** Strays pass a close one after another, and share a seal. */
   private static final long STRAY_MILLIS = 100;
 
+  /**
+   * A twin hears every depot, so in a large fleet a seal that brings no close is followed by a
+   * rest.
+   */
+  private static final int DEPOTS_PER_REST_STEP = 50;
+
+  private static final long REST_STEP_MILLIS = 100;
+
+  /** So many rests may be put off, which is enough for one deploy. */
+  private static final int RESTS_PUT_OFF = 3;
+
   private final CommittedLog log;
   private final Parts parts;
   private final Pack pack;
@@ -50,6 +61,7 @@ final class Sealer {
 
   private boolean pressing;
   private long lookDue = Long.MIN_VALUE;
+  private long restedAt = Long.MIN_VALUE / 2;
   private long changesSeen;
   private long undefinedSeen;
   private boolean current;
@@ -99,8 +111,10 @@ final class Sealer {
 
   /** Seals if there is news. Programs before {@code recent} are far behind. */
   void look(Outflow flow, long now, long recent) {
-    if (!pressing && now < lookDue) {
-      again.accept(lookDue - now);
+    long rest = parts.depotCount() / DEPOTS_PER_REST_STEP * REST_STEP_MILLIS;
+    long due = passedPromise ? lookDue : Math.max(lookDue, restedAt - RESTS_PUT_OFF * rest);
+    if (!pressing && now < due) {
+      again.accept(due - now);
       return;
     }
     pressing = false;
@@ -146,6 +160,7 @@ final class Sealer {
         parts.traceSeal(tracedClose);
       }
       sealedAt = now;
+      restedAt = passedPromise ? restedAt : Math.max(restedAt, now) + rest;
       confirmationDue = Long.MAX_VALUE;
       moved = false;
       passedPromise = false;
