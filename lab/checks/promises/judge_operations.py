@@ -6,7 +6,9 @@ import model
 from history import UNKNOWN, History, time_or
 from judge import Judge, Verdict, need_of
 from judge_files_and_stops import FileAndStopJudge
+from judge_late_facts import LateFactJudge
 from judge_manifests import ManifestJudge
+from judge_modules import ModuleJudge
 from judge_races import RaceJudge
 from judge_replies import ReplyJudge
 
@@ -54,6 +56,9 @@ def judge(entries):
             RaceJudge(history, verdict).run()
         if history.of["manifests"]:
             ManifestJudge(history, verdict).run()
+        if history.of["weighed"]:
+            LateFactJudge(history, verdict).run()
+        ModuleJudge(history, verdict).run()
     return verdict
 
 
