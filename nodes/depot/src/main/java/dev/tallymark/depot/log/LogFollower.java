@@ -30,7 +30,9 @@ public final class LogFollower {
 
   private final Disk disk;
   private final Log writer;
-  private final Recent recent = new Recent();
+  
+private final Recent recent;
+
 
   private final EntrySummaries summaries;
 
@@ -39,10 +41,10 @@ public final class LogFollower {
 
   /** For one term of leadership, since between terms a log's uncommitted end may be replaced. */
   public LogFollower(Disk disk, Log writer, Head head) {
-    this(disk, writer, head, new EntrySummaries());
+    this(disk, writer, head, new EntrySummaries(), new Recent());
   }
 
-  private LogFollower(Disk disk, Log writer, Head head, EntrySummaries summaries) {
+  private LogFollower(Disk disk, Log writer, Head head, EntrySummaries summaries, Recent recent) { this.recent = recent;
     this.summaries = summaries;
     this.disk = disk;
     this.writer = writer;
@@ -53,7 +55,7 @@ public final class LogFollower {
   /** For a further thread. It keeps this head, and what it reads spares this one a reading. */
   public LogFollower fork() {
     summaries.suit(prefix(length()).marks().stream().mapToLong(Mark::count).sum());
-    return new LogFollower(disk, writer, head, summaries);
+    return new LogFollower(disk, writer, head, summaries, Recent.ofLastEntries());
   }
 
   public void follow(Head newer) {

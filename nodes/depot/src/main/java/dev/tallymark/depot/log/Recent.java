@@ -17,6 +17,14 @@ final class Recent {
   private final LinkedHashMap<Long, Stored> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long weight;
   private long factsRemovedBefore;
+  private final long maxWeight;
+
+  Recent() { this(MAX_WEIGHT); }
+
+  private Recent(long maxWeight) { this.maxWeight = maxWeight; }
+
+  /** For a reader that goes through the log once. What it kept would only age the heap. */
+  static Recent ofLastEntries() { return new Recent(0); }
 
   synchronized @Nullable Stored get(long position) {
     return entries.get(position);
@@ -25,7 +33,7 @@ final class Recent {
   synchronized void put(long position, Stored stored) {
     entries.put(position, stored);
     weight += Entries.weight(stored.entry());
-    while (entries.size() > MAX_ENTRIES || (weight > MAX_WEIGHT && entries.size() > MIN_ENTRIES)) {
+    while (entries.size() > MAX_ENTRIES || (weight > maxWeight && entries.size() > MIN_ENTRIES)) {
       remove(entries.firstEntry().getKey());
     }
   }

@@ -99,13 +99,12 @@ final class ArrangementStore {
   }
 
   SharedArrangement create(ArrangementSpec spec, long floor) {
-    LOG.info("Ordering arrangement {} from {} on: {}", nextId, floor, spec);
     return add(nextId++, new Arrangement(schema.get(), spec, context), floor);
   }
 
   /** No program of a checkpoint that is under way may read it. */
   void retire(SharedArrangement arrangement) {
-    LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
+    if (!arrangement.supply.mayGrow()) { LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows()); }
     live.remove(arrangement.id);
     if (saving != null) {
       saving.remove(arrangement);

@@ -515,9 +515,10 @@ public final class Arrangements {
         needed.merge(reader.successor, reader.floorForMoving(), Math::min);
       }
     }
-    needed.forEach(
-        (one, floor) -> {
-          if ((earliestKept != Time.NEVER || !staysWhole(one, floor))
+    // The next programs of a crowd would have the same rows sent again.
+    boolean keepsAll = burst().isCrowd() && !isShortOfRoom();
+    needed.forEach( (one, floor) -> {
+          if ((earliestKept != Time.NEVER || !(staysWhole(one, floor) || keepsAll))
               && !rewrites.sources().contains(one)) {
             one.floor = Math.max(one.floor, floor);
           }

@@ -14,7 +14,8 @@ import java.util.OptionalLong;
  * depots read their logs once for the whole burst.
  *
  * <p>One waits until the burst has ended, but no longer than its backfill would take. In a crowd,
- * all wait for as long as the {@link DeployBurst} says.
+ * all wait for as long as the {@link DeployBurst} says. But long backfills of whole streams begin
+ * once the crowd has stopped adding to them, since they are what it takes longest to wait for.
  */
 final class Gathering {
   /** About what it costs to open a depot's flow, and to hand it over. */
@@ -23,14 +24,19 @@ final class Gathering {
   /** A backfill is taken to be at least this many times quicker than real time. */
   private static final long TIMES_REAL_TIME = 2_000;
 
-  /** By the steady clock. */
-  private record Wait(long beganAt, long longestMillis) {}
+  /** A pass is long if it takes this many of the shortest gaps, which is ten seconds. */
+  private static final int LONG_PASS_GAPS = 32;
+
+  /** Whole arrangements have settled once so many crowds of programs have added nothing. */
+  private static final int SETTLING_CROWDS = 25;
+
+  /** By the steady clock. */ private record Wait(long beganAt, long longestMillis) {}
 
   private final Clock clock;
   private final SupplyLimits limits;
   private final Map<SharedArrangement, Wait> waits = new LinkedHashMap<>();
   private final RowIntake intake;
-  private final DeployBurst burst;
+  private final DeployBurst burst; private long deploysWhenWholeGrew;
 
   Gathering(Clock clock, SupplyLimits limits, RowIntake intake) {
     this.clock = clock;
@@ -64,6 +70,13 @@ final class Gathering {
     one.supply.phase = Supply.Phase.GATHERING;
   }
 
+  /** A table that reads all rows has added to it. */
+  void widenedForAll(SharedArrangement one) {
+    if (waits.containsKey(one) && isLongAndWhole(one)) {
+      deploysWhenWholeGrew = burst.deploys();
+    }
+  }
+
   void makeDue(SharedArrangement one) {
     one.supply.phase = Supply.Phase.DUE;
     one.movedMillis = clock.steadyMillis();
@@ -82,9 +95,9 @@ final class Gathering {
         continue; // Its readers are all about to leave.
       }
       Wait wait = requireNonNull(waits.get(one));
-      long own = Math.min(burst.endsAt(), wait.beganAt + wait.longestMillis);
+      long own = Math.min(burst.endsAt(wait.longestMillis), wait.beganAt + wait.longestMillis);
       long due = Math.max(own, crowdHoldsUntil(wait.beganAt));
-      if (due <= clock.steadyMillis()) {
+      if (due <= clock.steadyMillis() || (isLongAndWhole(one) && haveWholesSettled())) {
         waits.remove(one);
         makeDue(one);
       } else {
@@ -92,6 +105,17 @@ final class Gathering {
       }
     }
     return next == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(next);
+  }
+
+  private boolean isLongAndWhole(SharedArrangement one) {
+    return one.supply.filters().isWhole()
+        && requireNonNull(waits.get(one)).longestMillis
+            >= LONG_PASS_GAPS * limits.burst().shortestGapMillis();
+  }
+
+  private boolean haveWholesSettled() {
+    return burst.deploys() - deploysWhenWholeGrew
+        > (long) SETTLING_CROWDS * limits.burst().crowdPrograms();
   }
 
   private long wholePassMillis() {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.arrange;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.link.Coverage;
@@ -42,6 +44,8 @@ import java.util.stream.Stream;
  * reads.
  */
 public final class RowIntake {
+private static final Logger LOG = LoggerFactory.getLogger(RowIntake.class);
+
 
   /** An arrangement with less than this part of the mean number of rows need not wait for room. */
   private static final int NEGLIGIBLE_PART = 16;
@@ -103,6 +107,9 @@ public final class RowIntake {
   }
 
   private RowOrder.Wanted order(SharedArrangement one) {
+    if (one.supply.mayGrow()) {
+      LOG.info("Ordering arrangement {} from {} on: {}, {} filters, {} readers, a window of {} ms", one.id, one.floor, one.spec(), one.supply.filters().size(), one.readers.size(), one.windowMillis);
+    }
     one.supply.phase = Supply.Phase.ORDERED;
     one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one));
     return new RowOrder.Wanted(

@@ -72,7 +72,7 @@ class SupplyTest {
       pass(100);
       assertThat(ordered()).isEmpty();
     }
-    pass(3_000);
+    pass(5_000);
 
     assertThat(ordered()).hasSize(1);
     assertThat(ordered().getFirst().selection().filters()).hasSize(100);
