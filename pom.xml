@@ -106,6 +106,12 @@
         <version>0.9</version>
       </dependency>
       <dependency>
+        <!-- Of the version that Vert.x's Netty was built with. -->
+        <groupId>io.netty</groupId>
+        <artifactId>netty-tcnative-boringssl-static</artifactId>
+        <version>2.0.85.Final</version>
+      </dependency>
+      <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-core</artifactId>
         <version>${vertx.version}</version>

@@ -21,8 +21,8 @@ Depots run without the optimizing compiler, which is where the JDK's fast AES is
 | the JDK's | 2.64 | 72.4 | 88 / 114 |
 | BoringSSL | 2.66 | 72.9 | 96 / 150 |
 
-It did not: a depot sends too few bytes for the cipher to matter. The p99s are the machines' noise. We keep the JDK's, which needs
-no native library. The other is `alternatives/tls-by-boringssl.patch`. TLS costs 12% of the depots' CPU and 11 MiB each, which puts
+It did not: a depot sends too few bytes for the cipher to matter. The p99s are the machines' noise. We kept the JDK's, which needs
+no native library, until [backfills showed what that run had left out](tls-is-done-by-boringssl.md). TLS costs 12% of the depots' CPU and 11 MiB each, which puts
 a depot over its 64 MiB.
 
 ## Tokens

@@ -31,13 +31,13 @@ public final class DeployBurst {
 
   private final Clock clock;
   private final Limits limits;
-  
-/** As of the last deploy. */
-private double programs;
+
+  /** As of the last deploy. */
+  private double programs;
 
   private long deploys;
 
-// By the steady clock.
+  // By the steady clock.
   private long beganAt;
   private long lastDeployAt;
   private long changeDueAt = Long.MIN_VALUE;
@@ -48,16 +48,19 @@ private double programs;
   }
 
   public void noteDeploy() {
-    deploys++; double recent = recentPrograms();
+    deploys++;
+    double recent = recentPrograms();
     lastDeployAt = clock.steadyMillis();
     beganAt = recent == 0 ? lastDeployAt : beganAt;
     programs = Math.min(recent + 1, limits.crowdPrograms + MOST_SPARE_PROGRAMS);
   }
 
   /** How many it has ever been told of. */
-public long deploys() { return deploys; }
+  public long deploys() {
+    return deploys;
+  }
 
-/** A change of the catalog has come, but is put off until then. That is no gap in the burst. */
+  /** A change of the catalog has come, but is put off until then. That is no gap in the burst. */
   public void expectChange(long steadyMillis) {
     if (clock.steadyMillis() <= lastDeployAt + gapMillis(0)) {
       changeDueAt = steadyMillis;

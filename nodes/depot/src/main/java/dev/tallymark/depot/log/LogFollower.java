@@ -30,9 +30,8 @@ public final class LogFollower {
 
   private final Disk disk;
   private final Log writer;
-  
-private final Recent recent;
 
+  private final Recent recent;
 
   private final EntrySummaries summaries;
 
@@ -44,7 +43,8 @@ private final Recent recent;
     this(disk, writer, head, new EntrySummaries(), new Recent());
   }
 
-  private LogFollower(Disk disk, Log writer, Head head, EntrySummaries summaries, Recent recent) { this.recent = recent;
+  private LogFollower(Disk disk, Log writer, Head head, EntrySummaries summaries, Recent recent) {
+    this.recent = recent;
     this.summaries = summaries;
     this.disk = disk;
     this.writer = writer;

@@ -19,12 +19,18 @@ final class Recent {
   private long factsRemovedBefore;
   private final long maxWeight;
 
-  Recent() { this(MAX_WEIGHT); }
+  Recent() {
+    this(MAX_WEIGHT);
+  }
 
-  private Recent(long maxWeight) { this.maxWeight = maxWeight; }
+  private Recent(long maxWeight) {
+    this.maxWeight = maxWeight;
+  }
 
   /** For a reader that goes through the log once. What it kept would only age the heap. */
-  static Recent ofLastEntries() { return new Recent(0); }
+  static Recent ofLastEntries() {
+    return new Recent(0);
+  }
 
   synchronized @Nullable Stored get(long position) {
     return entries.get(position);

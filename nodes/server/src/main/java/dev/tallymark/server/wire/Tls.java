@@ -5,6 +5,7 @@ import io.vertx.core.http.ClientAuth;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.TCPSSLOptions;
 import io.vertx.core.net.TrustOptions;
@@ -40,8 +41,10 @@ public record Tls(String authority, String own) {
   /** For clients, who show a token and no certificate. */
   public void secure(TCPSSLOptions options) {
     Buffer pem = Buffer.buffer(own);
+    // The JDK's AES-GCM takes 35 ns a byte without the optimizing compiler, which depots lack.
     options
         .setSsl(true)
+        .setSslEngineOptions(new OpenSSLEngineOptions())
         .setKeyCertOptions(new PemKeyCertOptions().setKeyValue(pem).setCertValue(pem));
   }
 

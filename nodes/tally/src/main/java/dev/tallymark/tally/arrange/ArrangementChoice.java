@@ -71,7 +71,11 @@ final class ArrangementChoice {
         .filter(one -> one.floorFor(filter.equalities()) <= since)
         .filter(one -> !one.mayHaveLostRowsFrom(since))
         .filter(
-            one -> !behind.contains(one.id) || kin.size() >= MANY || gathering.burst().isCrowd() || isWorthWaitingFor(one, since))
+            one ->
+                !behind.contains(one.id)
+                    || kin.size() >= MANY
+                    || gathering.burst().isCrowd()
+                    || isWorthWaitingFor(one, since))
         .min(
             Comparator.comparing((SharedArrangement one) -> behind.contains(one.id))
                 .thenComparing(Succession.preferenceFor(filter.equalities())));
@@ -124,7 +128,8 @@ final class ArrangementChoice {
     }
 
     if (filter.equalities().isEmpty()) {
-      gathering.widenedForAll(chosen); demands.addAll(narrowerDemands(replaced, read, since, earliestKept));
+      gathering.widenedForAll(chosen);
+      demands.addAll(narrowerDemands(replaced, read, since, earliestKept));
     }
     for (Demand demand : demands) {
       if (chosen.spec().covers(demand.table())) {

@@ -104,7 +104,9 @@ final class ArrangementStore {
 
   /** No program of a checkpoint that is under way may read it. */
   void retire(SharedArrangement arrangement) {
-    if (!arrangement.supply.mayGrow()) { LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows()); }
+    if (!arrangement.supply.mayGrow()) {
+      LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
+    }
     live.remove(arrangement.id);
     if (saving != null) {
       saving.remove(arrangement);

@@ -517,7 +517,8 @@ public final class Arrangements {
     }
     // The next programs of a crowd would have the same rows sent again.
     boolean keepsAll = burst().isCrowd() && !isShortOfRoom();
-    needed.forEach( (one, floor) -> {
+    needed.forEach(
+        (one, floor) -> {
           if ((earliestKept != Time.NEVER || !(staysWhole(one, floor) || keepsAll))
               && !rewrites.sources().contains(one)) {
             one.floor = Math.max(one.floor, floor);

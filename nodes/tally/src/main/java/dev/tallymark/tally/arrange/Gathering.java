@@ -30,13 +30,15 @@ final class Gathering {
   /** Whole arrangements have settled once so many crowds of programs have added nothing. */
   private static final int SETTLING_CROWDS = 25;
 
-  /** By the steady clock. */ private record Wait(long beganAt, long longestMillis) {}
+  /** By the steady clock. */
+  private record Wait(long beganAt, long longestMillis) {}
 
   private final Clock clock;
   private final SupplyLimits limits;
   private final Map<SharedArrangement, Wait> waits = new LinkedHashMap<>();
   private final RowIntake intake;
-  private final DeployBurst burst; private long deploysWhenWholeGrew;
+  private final DeployBurst burst;
+  private long deploysWhenWholeGrew;
 
   Gathering(Clock clock, SupplyLimits limits, RowIntake intake) {
     this.clock = clock;

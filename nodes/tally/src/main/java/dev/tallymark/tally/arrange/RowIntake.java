@@ -1,7 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.link.Coverage;
@@ -36,6 +34,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A twin's arrangements as the depots see them. The twin orders each from every depot, beside its
@@ -44,8 +44,7 @@ import java.util.stream.Stream;
  * reads.
  */
 public final class RowIntake {
-private static final Logger LOG = LoggerFactory.getLogger(RowIntake.class);
-
+  private static final Logger LOG = LoggerFactory.getLogger(RowIntake.class);
 
   /** An arrangement with less than this part of the mean number of rows need not wait for room. */
   private static final int NEGLIGIBLE_PART = 16;
@@ -108,7 +107,14 @@ private static final Logger LOG = LoggerFactory.getLogger(RowIntake.class);
 
   private RowOrder.Wanted order(SharedArrangement one) {
     if (one.supply.mayGrow()) {
-      LOG.info("Ordering arrangement {} from {} on: {}, {} filters, {} readers, a window of {} ms", one.id, one.floor, one.spec(), one.supply.filters().size(), one.readers.size(), one.windowMillis);
+      LOG.info(
+          "Ordering arrangement {} from {} on: {}, {} filters, {} readers, a window of {} ms",
+          one.id,
+          one.floor,
+          one.spec(),
+          one.supply.filters().size(),
+          one.readers.size(),
+          one.windowMillis);
     }
     one.supply.phase = Supply.Phase.ORDERED;
     one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one));

@@ -8,6 +8,7 @@ import dev.tallymark.server.Rehearsal;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.wire.Address;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URISyntaxException;
@@ -142,6 +143,10 @@ record Image(Path directory) {
                 + "/"
                 + System.getProperty("os.arch");
         split(jar, draft, "libzstd-jni", platform + "/libzstd-jni");
+      } else if (name(jar).startsWith("netty-tcnative-boringssl")) {
+        String platform =
+            PlatformDependent.normalizedOs() + "_" + PlatformDependent.normalizedArch();
+        split(jar, draft, "netty_tcnative", "META-INF/native/libnetty_tcnative_" + platform);
       } else if (name(jar).startsWith("tallymark-console")) {
         Files.copy(jar, draft.resolve(CONSOLE));
       } else {
