@@ -82,9 +82,28 @@ class SupplyTest {
 
   @Test
   void aBurstThatNeverEndsKeepsNobodyWaitingLongerThanAPassWouldTake() throws IOException {
-    for (int n = 0; n < 84; n++) {
+    for (int n = 0; n < 42; n++) {
       add(", x: " + n, 24, 0);
-      pass(250);
+      pass(500);
+    }
+
+    assertThat(ordered()).hasSize(1);
+  }
+
+  @Test
+  void aCrowdThatNeverEndsKeepsNobodyWaitingLongerThanThreeMinutes() throws IOException {
+    for (int n = 0; n < 400; n++) {
+      add(", x: " + n % 4, 24, 0);
+      pass(n < 40 ? 0 : 500);
+      assertThat(ordered()).hasSize(n < 399 ? 0 : 1);
+    }
+  }
+
+  @Test
+  void aWholeStreamIsOrderedOnceTheCrowdHasStoppedAddingToIt() throws IOException {
+    for (int n = 0; n < 520; n++) {
+      add("", 24, 0);
+      pass(10);
     }
 
     assertThat(ordered()).hasSize(1);
