@@ -98,7 +98,8 @@ public final class Bench {
     analysts = new Analysts(run, sample, waits, this::thread);
   }
 
-  public Report run() throws IOException, InterruptedException, ExecutionException, SQLException {
+  public Report run(CallCentre callCentre)
+      throws IOException, InterruptedException, ExecutionException, SQLException {
     // A depot that went on closing with no scanners would leave a hole in the history.
     var onExit = new Thread(this::stopClocks);
     Runtime.getRuntime().addShutdownHook(onExit);
@@ -122,6 +123,8 @@ public final class Bench {
     Future<Double> clientCores = beside.submit(run::clientCores);
     var pending = new ArrayList<Future<?>>(run.startFaults(beside));
     pending.add(beside.submit(analysts::comeAndGo));
+    Http telephones = thread(CallCentre.connectionsToANode());
+    pending.add(start(() -> callCentre.ask(run, telephones, history.until())));
     Optional<Future<Recovery>> recovering = backlog.map(this::watchOutage);
     await("measuring", timetable.second(timetable.lastClose()), playing::isDone);
     for (Future<?> task : pending) {
@@ -160,7 +163,9 @@ public final class Bench {
             behind);
     beside.close();
     threads.forEach(Http::close);
-    return judge(measured, end);
+    Report report = judge(measured, end);
+    callCentre.finish(run);
+    return report;
   }
 
   private BurstReport deployAndBackfill(Future<?> playing) throws InterruptedException {

@@ -3,6 +3,7 @@ package dev.tallymark.workbench.bench;
 import dev.tallymark.bench.programs.Program;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.run.Bench;
+import dev.tallymark.bench.run.CallCentre;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Loader;
@@ -135,6 +136,11 @@ public final class BenchCommand implements Callable<Integer> {
           "Such as d007@10+180: the depot whose scanners cannot reach it, from which measured second, and for how long.")
   private @Nullable String outage;
 
+  @Option(
+      names = "--questions",
+      description = "Asks about this many parcels a second, in every other ten seconds.")
+  private int questions;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the figures there.")
   private @Nullable Path json;
 
@@ -193,7 +199,10 @@ public final class BenchCommand implements Callable<Integer> {
       }
       return ExitCode.OK;
     }
-    return tell(run(settings));
+    var callCentre = new CallCentre(settings, questions);
+    int status = tell(run(settings, callCentre));
+    callCentre.lines().forEach(System.out::println);
+    return callCentre.isRight() ? status : ExitCode.SOFTWARE;
   }
 
   private int tell(Report report) throws IOException {
@@ -204,7 +213,7 @@ public final class BenchCommand implements Callable<Integer> {
     return report.isRight() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private Report run(Settings settings) throws Exception {
+  private Report run(Settings settings, CallCentre callCentre) throws Exception {
     Path home = Path.of(System.getProperty("tallymark.home"));
     try (var scratch = new ScratchFleet(tallymark, "bench")) {
       Path cluster = load.existing;
@@ -225,7 +234,7 @@ public final class BenchCommand implements Callable<Integer> {
         cluster = scratch.up(options);
       }
       Path records = scratch.directory("records");
-      Report report = new Bench(settings, cluster, home, records).run();
+      Report report = new Bench(settings, cluster, home, records).run(callCentre);
       if (!report.answersAreRight()) {
         scratch.keep();
       }
@@ -246,6 +255,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (depots < 1 || facts < 1 || speed < 1 || warmup < 0 || seconds < 3 || attach < 1) {
       throw new IllegalArgumentException(
           "--depots, --rate, --speed and --attach must be positive, and --seconds at least 3");
+    }
+    if (questions < 0 || (questions > 0 && speed != 1)) {
+      throw new IllegalArgumentException("--questions is a rate, for a run in real time");
     }
     if (peak < 1 || peak > MAX_PEAK) {
       throw new IllegalArgumentException("--peak is from 1 to " + MAX_PEAK);
