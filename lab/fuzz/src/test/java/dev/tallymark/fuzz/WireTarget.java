@@ -18,6 +18,8 @@ import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.node.lookup.LookupReply;
+import dev.tallymark.node.lookup.LookupRound;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
@@ -109,6 +111,8 @@ public final class WireTarget {
       readers.add(body -> socket(framed(new Envelope("t1", "t0", topic, body))));
     }
     readers.add(bytes -> PlanCodec.decode(bytes, Stage.GENESIS.schema()));
+    readers.add(LookupRound::decode);
+    readers.add(LookupReply::decode);
     return readers;
   }
 

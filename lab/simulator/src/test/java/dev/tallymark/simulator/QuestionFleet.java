@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
@@ -58,7 +59,12 @@ final class QuestionFleet implements Caller {
   final World world;
   final FakeCatalog catalog;
   final Genesis genesis;
+
+  /** How many plans have been made for questions that were no lookups. */
+  int deployablePlans;
+
   private final int shards;
+  private final LookupPlanner lookupPlanner = new LookupPlanner();
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
   private final Map<String, Machine<TallyNode>> tallies = new TreeMap<>();
   private final Map<String, Catalog> catalogs = new TreeMap<>();
@@ -228,6 +234,11 @@ final class QuestionFleet implements Caller {
     return genesis;
   }
 
+  @Override
+  public LookupPlanner lookupPlanner() {
+    return lookupPlanner;
+  }
+
   Schema schema() {
     return genesis.schema();
   }
@@ -250,6 +261,7 @@ final class QuestionFleet implements Caller {
 
   @Override
   public Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner) {
+    deployablePlans++;
     QuestionPlan plan = compute(source, () -> planner.apply(new Layout.Fleet(shards)));
     CompiledProgram compiled =
         CompiledProgram.of(source, plan.compiled().plan(), plan.compiled().lookBack())

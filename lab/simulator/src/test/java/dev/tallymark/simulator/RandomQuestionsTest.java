@@ -110,7 +110,7 @@ class RandomQuestionsTest {
     assertThat(failures).isEmpty();
   }
 
-  private static Case caseOf(long seed, Random random) {
+  static Case caseOf(long seed, Random random) {
     Case open =
         switch ((int) (seed % 4)) {
           case 0 -> RandomCases.around(WindowedPrograms.of(random), seed);
@@ -164,15 +164,10 @@ class RandomQuestionsTest {
       assertThat(fleet.catalog.fleet().programs()).isEmpty();
       assertThat(model(Event.facts(played))).containsAll(asked);
 
-      // Another fleet is given nothing after that time, and runs the program in the usual way.
-      var other = new QuestionFleet(1, subject.schema(), subject.statics(), 1);
-      Deployment plain = other.deploy("plain", subject.program(), startPoint);
-      Event.facts(played).stream().filter(it -> it.clock() <= ask.through()).forEach(other::play);
-      if (ask.through() == Time.FOR_EVER && closes.horizon() != Time.NEVER) {
-        other.closeAll(closes.horizon(), "d000");
-      }
-      other.closeAll(ask.through(), "d000", "d001", "d002");
-      assertThat(asked).isEqualTo(settledAnswers(other, plain));
+      assertThat(asked)
+          .isEqualTo(
+              deployedAnswers(
+                  subject, startPoint, Event.facts(played), ask.through(), closes.horizon()));
       outcomes.merge("answers", asked.size(), Integer::sum);
     }
 
@@ -319,6 +314,19 @@ class RandomQuestionsTest {
                       row -> rows.add(Stream.concat(Stream.of(name), row.stream()).toList())));
       return rows;
     }
+  }
+
+  /** Another fleet is given nothing after that time, and runs the program in the usual way. */
+  static Set<List<Object>> deployedAnswers(
+      Case subject, StartPoint startPoint, List<Fact> facts, long through, long horizon) {
+    var other = new QuestionFleet(1, subject.schema(), subject.statics(), 1);
+    Deployment plain = other.deploy("plain", subject.program(), startPoint);
+    facts.stream().filter(it -> it.clock() <= through).forEach(other::play);
+    if (through == Time.FOR_EVER && horizon != Time.NEVER) {
+      other.closeAll(horizon, "d000");
+    }
+    other.closeAll(through, "d000", "d001", "d002");
+    return settledAnswers(other, plain);
   }
 
   private static boolean matches(

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -366,6 +367,11 @@ public final class DepotNode implements Depot {
       feeds.overhear(member::heardFromTwin);
       feeds.standByWhile(member::mayTakeOver);
       feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
+      BooleanSupplier isHeld = () -> requireNonNull(owner).holdsFeeds();
+      var parts =
+          new LookupThread.Site(
+              depot, log, committed, cipher, disclosure, member::mayTakeOver, isHeld);
+      new LookupThread(host, genesis, catalog, parts);
     }
 
     Optional<String> trouble() {

@@ -23,7 +23,7 @@ final class LogEndReplies {
             });
   }
 
-  private static LogEnd endOf(CommittedLog log, long round) {
+  static LogEnd endOf(CommittedLog log, long round) {
     CommittedLog.Prefix all = log.prefix(log.length());
     List<Long> closes = all.marks().stream().map(Mark::through).toList();
     return new LogEnd(round, all.position(), closes, all.horizon(), log.newest());

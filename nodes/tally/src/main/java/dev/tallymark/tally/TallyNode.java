@@ -207,7 +207,7 @@ public final class TallyNode implements Tally {
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
-    questions = new Questions(host, genesis, catalog, answers, this::checkTwin);
+    questions = new Questions(host, genesis, catalog, answers, disclosures, this::checkTwin);
     endlessRuns = new EndlessRuns(host, genesis, catalog, answers, questions);
     endlessRuns.follow();
     plans.replanWhereNeeded(catalog.current());

@@ -45,5 +45,7 @@ public enum Topic {
   /** From a tally node to any other node, and back: which replacements that one has heard of. */
   REVISIONS,
   /** Between tally nodes: the outputs of a plan that one of them cannot run. */
-  OUTPUTS
+  OUTPUTS,
+  /** Between a tally node and a depot's owner: questions about a few facts, and their tuples. */
+  LOOKUP
 }

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.plan;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Map;
 
 /**
  * The stored form of a {@link Plan}: a version, and then its records with tagged fields.
@@ -31,12 +32,17 @@ public final class PlanCodec {
 
   /** Throws {@link In.Malformed} for anything but a plan that this build can run. */
   public static Plan decode(byte[] bytes, Schema schema) {
+    return decode(bytes, schema, Map.of());
+  }
+
+  /** The same, with each of these texts replaced by the one that it maps to. */
+  public static Plan decode(byte[] bytes, Schema schema, Map<String, String> replacements) {
     var in = new In(bytes);
     long version = in.natural();
     if (version < OLDEST_VERSION || version > VERSION) {
       throw new In.Malformed("a plan of version " + version + ", which this build does not run");
     }
-    var plan = (Plan) PLAN.read(in, new ValueCodec.Context(schema));
+    var plan = (Plan) PLAN.read(in, new ValueCodec.Context(schema, replacements));
     if (in.hasMore()) {
       throw new In.Malformed("bytes after the end of a plan");
     }

@@ -22,7 +22,13 @@ interface ValueCodec {
     private int depth;
 
     Context(Schema schema) {
+      this(schema, Map.of());
+    }
+
+    /** Wherever one of these texts is read, the one that it maps to takes its place. */
+    Context(Schema schema, Map<String, String> replacements) {
       this.schema = schema;
+      texts.putAll(replacements);
     }
 
     Schema schema() {

@@ -1,9 +1,12 @@
 package dev.tallymark.analyzer.share;
 
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** All that a depot has to know of a plan, so that it need not compile the program. */
 public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
@@ -17,6 +20,13 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
   /** Whether depots send nothing for the plan but their closes and the rows of arrangements. */
   public boolean isEmpty() {
     return extracts.isEmpty() && remainder.isEmpty();
+  }
+
+  /** For a plan that shares no extract. Its depots' stage is all remainder, with every send. */
+  public static Outline ofWholeStage(Plan plan) {
+    Stage stage = plan.stages().getFirst();
+    List<Integer> sends = IntStream.range(0, stage.sends().size()).boxed().toList();
+    return new Outline(List.of(), Optional.of(new Remainder(sends, Form.of(stage, plan.schema()))));
   }
 
   /** About how much of the catalog it takes. */

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers the tally nodes' requests for the values behind tokens. A value leaves only for a program
- * that the catalog has, within the operator's caps, and after the ledger has counted it. A request
- * that it cannot serve gets no reply, and its sender asks another depot.
+ * that the catalog has, or for a lookup, within the operator's caps, and after the ledger has
+ * counted it. A request that it cannot serve gets no reply, and its sender asks another depot.
  */
 final class Discloser {
   private static final Logger LOG = LoggerFactory.getLogger(Discloser.class);
@@ -116,18 +116,28 @@ final class Discloser {
     if (fleet.version() < request.run()) {
       return false;
     }
+    Account account = Account.of(request.program(), request.author());
+    if (request.program().equals(QuestionName.ASK)) {
+      var payer =
+          new CapAllowances.Payer(
+              Optional.of(QuestionName.ASK), account.author(), hasCriticalPrograms);
+      return serve(asker, request, account, payer);
+    }
     if (!(fleet.programs().get(request.program()) instanceof Deployment program)
         || program.origin() != request.origin()) {
       return true;
     }
-    Account account = Account.of(request.program(), request.author());
+    return serve(asker, request, account, payerOf(asker, program, account));
+  }
+
+  private boolean serve(
+      Asker asker, DisclosureRequests.Request request, Account account, CapAllowances.Payer payer) {
     long values = recent.countNew(account, request.tokens());
     // A node that could not count the values must not use up a cap on them either.
     if (!ledger.covers(account, values)) {
       ledger.reserve(account, values);
       return false;
     }
-    CapAllowances.Payer payer = payerOf(asker, program, account);
     switch (allowances.check(payer, values)) {
       case CapAllowances.Exceeded(String reason) ->
           reply(asker, new DisclosureReplies.Refusal(request.id(), reason));

@@ -80,6 +80,11 @@ public final class DisclosureThread {
         order.programs(), order.rows(), flow -> hand(it -> it.traffic.add(flow)));
   }
 
+  /** Counts what has left outside any flow. Any thread may call it. */
+  public void countTraffic(Account account, long tuples, long bytes) {
+    hand(it -> it.traffic.add(account, tuples, bytes));
+  }
+
   /** Whether its own disk has all that its partner's ledger had when this node started. */
   public boolean hasLedger() {
     return hasLedger;

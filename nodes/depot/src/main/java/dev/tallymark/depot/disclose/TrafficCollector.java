@@ -31,6 +31,7 @@ final class TrafficCollector {
   private final Ledger ledger;
   private final Alarm alarm;
   private final List<FlowTraffic> uncollected = new ArrayList<>();
+  private final Map<Account, TrafficSums.Count> ofLookups = new TreeMap<>();
 
   /** For the programs that an earlier version stored without an outline. */
   private final Map<Long, Outline> compiled = new HashMap<>();
@@ -60,6 +61,13 @@ final class TrafficCollector {
     schedule();
   }
 
+  void add(Account account, long tuples, long bytes) {
+    TrafficSums.Count count = ofLookups.computeIfAbsent(account, _ -> new TrafficSums.Count());
+    count.tuples += tuples;
+    count.bytes += bytes;
+    schedule();
+  }
+
   void collect() {
     if (!ledger.isCaughtUp()) {
       schedule();
@@ -71,6 +79,8 @@ final class TrafficCollector {
       uncollected.clear();
       charge(sums);
     }
+    ofLookups.forEach((account, count) -> ledger.addTraffic(account, count.tuples, count.bytes));
+    ofLookups.clear();
     departedBefore = departed;
     departed = new ArrayList<>();
   }

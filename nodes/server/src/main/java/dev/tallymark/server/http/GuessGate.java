@@ -20,29 +20,39 @@ final class GuessGate {
 
   /** Goes on once the catalog has charged the guesses and noted the tests of blinded values. */
   static void pass(Session<Tally> session, String program, Guesses guesses, Runnable then) {
+    pass(session, new InferenceNotes(), program, guesses, then);
+  }
+
+  /** The same for a call that is often made, whose constants may have been noted in advance. */
+  static void pass(
+      Session<Tally> session,
+      InferenceNotes notes,
+      String program,
+      Guesses guesses,
+      Runnable then) {
     if (!guesses.blindedTests().equals(BlindedTests.NONE)) {
       session.exchange().remarks().set("blinded_tests", BlindingCalls.json(guesses.blindedTests()));
     }
-    charge(session, program, guesses, () -> note(session, program, guesses, then));
+    charge(session, program, guesses, () -> note(session, notes, program, guesses, then));
   }
 
-  private static void note(Session<Tally> session, String program, Guesses guesses, Runnable then) {
+  private static void note(
+      Session<Tally> session,
+      InferenceNotes notes,
+      String program,
+      Guesses guesses,
+      Runnable then) {
     long digest = guesses.atBlinded().stream().mapToLong(Long::longValue).sum();
     var more =
         new InferenceAccount(
             program, session.exchange().bearer().name(), guesses.blindedTests(), digest);
-    if (more.tests().equals(BlindedTests.NONE)
-        || session.ask(machines -> machines.catalog().current().blinding().hasNoted(more))) {
-      then.run();
-      return;
-    }
-    session.<Catalog.Outcome>await(
-        (machines, done) -> machines.catalog().propose(new Change.NoteInferences(more), done),
-        outcome -> {
-          switch (outcome) {
-            case CHANGED, ALREADY_SO -> then.run();
-            case UNKNOWN, REFUSED -> throw Problem.noQuorum();
+    session.<Boolean>await(
+        (machines, done) -> notes.note(machines.catalog(), more, done),
+        isNoted -> {
+          if (!isNoted) {
+            throw Problem.noQuorum();
           }
+          then.run();
         });
   }
 

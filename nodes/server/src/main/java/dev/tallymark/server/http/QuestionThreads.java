@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.Result;
@@ -47,6 +48,8 @@ final class QuestionThreads {
 
   private final Genesis genesis;
   private final QuestionCompiler compiler;
+  private final LookupPlanner lookupPlanner = new LookupPlanner();
+  private final InferenceNotes notes = new InferenceNotes();
   private final Map<String, Integer> openByAuthor = new HashMap<>();
   private final PlanRoom planRoom = new PlanRoom(Runtime.getRuntime().maxMemory());
   private final Map<Steps, Question> proposed = new HashMap<>();
@@ -143,6 +146,11 @@ final class QuestionThreads {
     }
 
     @Override
+    public LookupPlanner lookupPlanner() {
+      return lookupPlanner;
+    }
+
+    @Override
     public <T> T await(Call<T> call) {
       return onLoop(
           done ->
@@ -199,7 +207,7 @@ final class QuestionThreads {
           done -> {
             try {
               if (noted.add(List.of(guesses.atBlinded(), guesses.blindedTests()))) {
-                GuessGate.pass(session, QuestionName.ASK, guesses, () -> done.accept(true));
+                GuessGate.pass(session, notes, QuestionName.ASK, guesses, () -> done.accept(true));
               } else {
                 GuessGate.charge(session, QuestionName.ASK, guesses, () -> done.accept(true));
               }

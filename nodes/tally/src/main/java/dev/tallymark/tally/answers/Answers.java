@@ -253,7 +253,11 @@ public final class Answers {
   public Tally.Evidence evidence(String seal) {
     return SealId.parse(seal)
         .filter(id -> isThisFleet(id.fleet()))
-        .map(id -> hasExpired(id) ? new Tally.Gone() : evidence.of(id, fleet))
+        .map(
+            id ->
+                id.program() == LookupAnswers.NO_PROGRAM || hasExpired(id)
+                    ? new Tally.Gone()
+                    : evidence.of(id, fleet))
         .orElse(new Tally.NoSuchSeal());
   }
 

@@ -4,7 +4,6 @@ import dev.tallymark.engine.token.Token;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.DisclosureRequests;
@@ -41,8 +40,7 @@ final class DisclosureClient {
   /** What one caller has asked for. Its id is that of its first request. */
   private record Job(
       long id,
-      Deployment program,
-      String author,
+      DisclosureAccount account,
       List<byte[]> rows,
       List<Token> tokens,
       Map<Token, byte[]> values,
@@ -94,10 +92,8 @@ final class DisclosureClient {
   }
 
   /** Returns the request's id. Nothing is sent before {@link #flush}. */
-  long disclose(
-      Deployment program, String author, List<byte[]> rows, Consumer<DisclosureResult> done) {
-    var job =
-        new Job(nextId(), program, author, rows, TokenRows.tokensOf(rows), new HashMap<>(), done);
+  long disclose(DisclosureAccount account, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    var job = new Job(nextId(), account, rows, TokenRows.tokensOf(rows), new HashMap<>(), done);
     askForNextPiece(job, job.id);
     return job.id;
   }
@@ -115,11 +111,11 @@ final class DisclosureClient {
       bytes += job.tokens.get(end).bytes().length;
     }
     List<Token> piece = job.tokens.subList(job.values.size(), end);
-    Deployment program = job.program;
+    DisclosureAccount account = job.account;
     var request =
         new DisclosureRequests.Request(
-            id, program.name(), program.origin(), program.id(), job.author, piece);
-    int place = job.author.hashCode() + DepotRing.DEPOTS_ASKED * program.priority().ordinal();
+            id, account.program(), account.origin(), account.version(), account.author(), piece);
+    int place = account.author().hashCode() + DepotRing.DEPOTS_ASKED * account.lane().ordinal();
     var one = new Open(request, job, place);
     open.put(id, one);
     byJob.put(job.id, one);

@@ -256,7 +256,9 @@ public final class DisclosureQueue {
     askedBytes += batch.bytes;
     batch.request =
         client.disclose(
-            queue.program, queue.program.author(), rows, result -> take(queue, batch, result));
+            DisclosureAccount.of(queue.program, queue.program.author()),
+            rows,
+            result -> take(queue, batch, result));
   }
 
   private void take(ProgramQueue queue, AnswerBatch batch, DisclosureResult result) {

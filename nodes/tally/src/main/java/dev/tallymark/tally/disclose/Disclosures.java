@@ -34,12 +34,18 @@ public final class Disclosures {
    */
   public void discloseRows(
       Deployment program, String author, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    discloseRows(DisclosureAccount.of(program, author), rows, done);
+  }
+
+  /** The same under any account. */
+  public void discloseRows(
+      DisclosureAccount account, List<byte[]> rows, Consumer<DisclosureResult> done) {
     if (rows.stream().noneMatch(TokenRows::hasToken)) {
       done.accept(new DisclosureResult.Disclosed(rows));
     } else if (openBytes > MAX_OPEN_BYTES) {
       done.accept(new DisclosureResult.Unavailable());
     } else {
-      new Call(program, author, rows, done).askForMore();
+      new Call(account, rows, done).askForMore();
     }
   }
 
@@ -49,8 +55,7 @@ public final class Disclosures {
 
   /** One request at a time, so that a large call delays no answer at the depots. */
   private final class Call {
-    private final Deployment program;
-    private final String author;
+    private final DisclosureAccount account;
     private final List<byte[]> rows;
     private final Consumer<DisclosureResult> done;
     private final List<byte[]> disclosed = new ArrayList<>();
@@ -58,9 +63,8 @@ public final class Disclosures {
     private final long bytes;
     private long request;
 
-    Call(Deployment program, String author, List<byte[]> rows, Consumer<DisclosureResult> done) {
-      this.program = program;
-      this.author = author;
+    Call(DisclosureAccount account, List<byte[]> rows, Consumer<DisclosureResult> done) {
+      this.account = account;
       this.rows = rows;
       this.done = done;
       bytes = rows.stream().mapToLong(DisclosureQueue::weightOf).sum();
@@ -74,7 +78,7 @@ public final class Disclosures {
       }
       deadline.moveTo(clock.steadyMillis() + DEADLINE_MILLIS);
       client.follow(catalog.current());
-      request = client.disclose(program, author, rows.subList(disclosed.size(), end), this::take);
+      request = client.disclose(account, rows.subList(disclosed.size(), end), this::take);
       client.flush();
     }
 

@@ -3,13 +3,12 @@ package dev.tallymark.tally.question;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.NewRules;
-import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Diagnostics;
@@ -60,17 +59,17 @@ public final class Ask {
 
   private record Identity(String relation, ByteBuffer values) {}
 
+  private record Fetched(LookupPlan plan, DepotReplies replies) {}
+
   /** Enough to outlast an election. */
   private static final int CONFIRM_TRIES = 3;
 
   private final Caller caller;
   private final Source source;
 
-  /** Whether these are the rules of a running program, which is being compared with others. */
-  private final boolean isDeployed;
-
   private final Set<String> warnings = new LinkedHashSet<>();
   private final Analysis analysis;
+  private final AskPlans plans;
   private final Revisions revisions;
   private final Set<String> statics;
   private final long through;
@@ -95,7 +94,7 @@ public final class Ask {
   private long rememberedBytes;
   private OptionalLong undefinedResults = OptionalLong.of(0);
   private Tenure period;
-  private RunningQuestion run;
+  private QuestionRun run;
 
   /**
    * @param start by default, it covers as much history as the facts that are kept allow
@@ -121,7 +120,6 @@ public final class Ask {
     requireConfirmed(caller);
     Schema schema =
         schemaOf.map(name -> schemaOf(caller, name)).orElseGet(caller.genesis()::schema);
-    isDeployed = schemaOf.filter(this::isSourceOf).isPresent();
     analysis = caller.compute(source, () -> analyze(schema, start.orElse(StartPoint.BEGINNING)));
     guesses =
         caller.compute(
@@ -130,10 +128,14 @@ public final class Ask {
         caller.compute(source, () -> Result.of(Guesses.of(analysis.program()), List.of()));
     caller.charge(all);
     underACap = new Guesses(List.of(), all.atBlinded(), all.openValues(), all.takesApart());
-    through = end.orElseGet(() -> closedThrough(streamsOf(analysis)));
+    plans =
+        new AskPlans(
+            caller, source, analysis.program(), schemaOf.filter(this::isSourceOf).isPresent());
+    statics = ScopedProgram.staticsReadBy(analysis);
+    Optional<Fetched> ahead = end.isEmpty() ? fetchAhead(start) : Optional.empty();
+    through = end.orElseGet(() -> closedThrough(streamsOf(analysis), ahead));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
-    statics = ScopedProgram.staticsReadBy(analysis);
     StartPoint asked = start.orElse(StartPoint.BEGINNING);
     divider = new VersionDivider(caller.genesis(), revisions, asked.firstFact());
     var text = ProgramVersion.ofText(source.text(), schema.revision());
@@ -144,10 +146,29 @@ public final class Ask {
         start.orElseGet(() -> firstKept(versions, fleet.retention().expiredThrough()));
     versions.stream().filter(one -> divider.owesAfter(one, first.start())).forEach(later::add);
     period = tenureOf(later.element());
-    Caller.Accepted plan = plan(later.remove(), first, Time.NEVER);
-    covered = plan.plan().covered();
-    outputs = plan.plan().compiled().plan().outputs();
-    run = run(plan);
+    run = run(startOf(later.remove(), first), ahead);
+    covered = run.covered();
+    outputs = run.outputs();
+  }
+
+  /**
+   * The replies to a lookup also say how far the depots have closed. That saves a round trip, if
+   * neither the plan nor what the depots derive depends on where the question ends.
+   */
+  private Optional<Fetched> fetchAhead(Optional<StartPoint> start) {
+    Fleet fleet = caller.fleet();
+    if (statics.stream().anyMatch(name -> !fleet.revisions().tablesOf(name).isEmpty())) {
+      return Optional.empty();
+    }
+    long expiredThrough = fleet.retention().expiredThrough();
+    return start
+        .or(() -> plans.lookup(StartPoint.BEGINNING, expiredThrough).map(LookupPlan::covered))
+        .flatMap(first -> plans.lookup(first, Time.NEVER))
+        .filter(LookupPlan::isStatelessAtDepots)
+        .map(plan -> new Lookup(plan, QuestionName.ASK, OptionalLong.empty()))
+        .flatMap(
+            lookup ->
+                RunningLookup.fetch(caller, lookup, 0).map(got -> new Fetched(lookup.plan(), got)));
   }
 
   private boolean isSourceOf(String name) {
@@ -166,12 +187,6 @@ public final class Ask {
     return analyzed;
   }
 
-  private Result<QuestionPlan> unlessRefusedAsNew(QuestionPlan made) {
-    return Result.of(
-        made,
-        isDeployed ? List.of() : NewRules.refusals(analysis.program(), made.compiled().plan()));
-  }
-
   private static Schema schemaOf(Caller caller, String name) {
     if (caller.fleet().programs().get(name) instanceof Deployment program) {
       return caller.genesis().atRevision(program.schemaRevision()).schema();
@@ -188,8 +203,7 @@ public final class Ask {
 
   /** An old copy of the catalog could refuse a good question, or give it the wrong tables. */
   private static boolean isConfirmed(Caller caller, int tries) {
-    return caller.<Boolean>await((node, done) -> node.catalog().refresh(done))
-        || (tries > 1 && isConfirmed(caller, tries - 1));
+    return caller.refreshCatalog() || (tries > 1 && isConfirmed(caller, tries - 1));
   }
 
   /** The {@code start} and {@code since} of its answers. */
@@ -252,7 +266,7 @@ public final class Ask {
       return new Question.Batch(answers, batch.state());
     }
     period = tenureOf(later.element());
-    run = run(plan(later.remove(), covered, Time.NEVER));
+    run = run(startOf(later.remove(), covered), Optional.empty());
     return new Question.Batch(answers, new Question.Running(period.from()));
   }
 
@@ -302,7 +316,7 @@ public final class Ask {
     StartPoint first = StartPoint.BEGINNING;
     for (Timeline.Period version : versions) {
       if (expiredThrough != Time.NEVER && divider.owesAfter(version, first.start())) {
-        StartPoint kept = plan(version, first, expiredThrough).plan().covered();
+        StartPoint kept = plans.covered(startOf(version, first), expiredThrough);
         boolean isWhole = kept.start() == Math.max(first.start(), version.tenure().from());
         long over = Math.max(version.tenure().until(), expiredThrough);
         first =
@@ -312,18 +326,13 @@ public final class Ask {
     return first;
   }
 
-  /** It gives the version's answers after the start point that read no fact up to that time. */
-  private Caller.Accepted plan(Timeline.Period version, StartPoint first, long expiredThrough) {
+  /** Where a run begins and ends that gives the version's answers after a start point. */
+  private StartPoint startOf(Timeline.Period version, StartPoint first) {
     long from = Math.max(first.start(), version.tenure().from());
     RunScope scope =
         dividing(() -> divider.scopeOf(version, from, List.of()))
             .endingAt(Math.max(tenureOf(version).until(), -LookBack.LAST_CLOCK - 1));
-    var startPoint = new StartPoint(from, first.since(), scope);
-    return caller.accept(
-        source,
-        layout ->
-            QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough)
-                .then(this::unlessRefusedAsNew));
+    return new StartPoint(from, first.since(), scope);
   }
 
   private static <T> T dividing(Supplier<T> work) {
@@ -336,7 +345,23 @@ public final class Ask {
     }
   }
 
-  private RunningQuestion run(Caller.Accepted plan) {
+  private QuestionRun run(StartPoint start, Optional<Fetched> ahead) {
+    Supplier<QuestionRun> deploy = () -> deploy(plans.deployable(start, Time.NEVER));
+    if (!switchedOff.isEmpty()
+        || !(plans.lookup(start, Time.NEVER).orElse(null) instanceof LookupPlan plan)) {
+      return deploy.get();
+    }
+    var lookup = new Lookup(plan, QuestionName.ASK, OptionalLong.of(period.until()));
+    Optional<DepotReplies> replies =
+        ahead
+            .filter(
+                fetched -> fetched.plan.equals(plan) && fetched.replies.logs().silent().isEmpty())
+            .map(Fetched::replies)
+            .or(() -> RunningLookup.fetch(caller, lookup, 0));
+    return new RunningLookup(caller, lookup, replies, deploy);
+  }
+
+  private RunningQuestion deploy(Caller.Accepted plan) {
     Compiler.Compiled compiled = plan.plan().compiled();
     Debt debt = Debt.of(compiled.plan(), compiled.lookBack().earliest());
     List<String> needed =
@@ -383,9 +408,10 @@ public final class Ask {
     return (read.isEmpty() ? all : read).stream().map(schema::streamNumber).toList();
   }
 
-  private long closedThrough(List<Integer> streams) {
+  private long closedThrough(List<Integer> streams, Optional<Fetched> ahead) {
     for (int poll = 1; ; poll++) {
-      DepotLogs logs = caller.pollDepots();
+      DepotLogs logs =
+          poll == 1 && ahead.isPresent() ? ahead.get().replies.logs() : caller.pollDepots();
       Fleet fleet = caller.fleet();
       long least = Time.FOR_EVER;
       for (String depot : logs.closes().roster().names()) {

@@ -1,9 +1,12 @@
 package dev.tallymark.tally.question;
 
 import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookup.LookupPlan;
+import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.privacy.Guesses;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
@@ -11,6 +14,9 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,6 +54,24 @@ public interface Caller {
 
   /** The same for a plan, which must also pass the checks that the fleet makes of any program. */
   Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner);
+
+  /** The node's own, which all its callers share. */
+  LookupPlanner lookupPlanner();
+
+  /** Empty unless the program is a lookup. {@code settings} are all that the planner depends on. */
+  default Optional<LookupPlan> planLookup(
+      Source source,
+      Program program,
+      Object settings,
+      BiFunction<Program, Layout, Result<QuestionPlan>> planner) {
+    return compute(
+        source, () -> Result.of(lookupPlanner().plan(program, settings, planner), List.of()));
+  }
+
+  /** Whether the node's copy of the catalog now has every change that was made before. */
+  default boolean refreshCatalog() {
+    return this.<Boolean>await((node, done) -> node.catalog().refresh(done));
+  }
 
   /** Returns if this caller may make these guesses, which then count as made. */
   default void charge(Guesses guesses) {}

@@ -6,6 +6,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LogEnd;
@@ -26,10 +27,60 @@ import java.util.function.Consumer;
 /**
  * Asks every depot where its log ends. What the twins have heard would not do: it can be older than
  * a close or a fact that the caller has just had acknowledged.
+ *
+ * @param <Q> what else each asker has the depots do
+ * @param <R> a depot's reply to one round
  */
-final class DepotPoll {
-  /** All who ask within this time share one round of messages. */
-  private static final long SPACING_MILLIS = 25;
+final class DepotPoll<Q, R> {
+  interface Protocol<Q, R> {
+    /** All who ask within this time after a round has begun share the next. */
+    long spacingMillis(int depotCount);
+
+    /** How much longer a round waits that would begin at this time of day. */
+    default long delayAt(long wallMillis) {
+      return 0;
+    }
+
+    byte[] encode(long round, Fleet fleet, List<Q> requests);
+
+    R decode(byte[] body);
+
+    LogEnd endOf(R reply);
+  }
+
+  /**
+   * @param fleet the version of the catalog whose depots were asked
+   * @param replies in the order of the depots' names
+   * @param place of this asker's request among those of the round
+   */
+  record Polled<R>(Fleet fleet, DepotLogs logs, List<R> replies, int place) {}
+
+  /** Asks for nothing but the ends. */
+  enum Ends implements Protocol<Ends, LogEnd> {
+    ALONE;
+
+    private static final long SPACING_MILLIS = 25;
+
+    @Override
+    public long spacingMillis(int depotCount) {
+      return SPACING_MILLIS;
+    }
+
+    @Override
+    public byte[] encode(long round, Fleet fleet, List<Ends> requests) {
+      return LogEnd.encodeRequest(round);
+    }
+
+    @Override
+    public LogEnd decode(byte[] body) {
+      return LogEnd.decode(body);
+    }
+
+    @Override
+    public LogEnd endOf(LogEnd reply) {
+      return reply;
+    }
+  }
 
   private static final long RETRY_MILLIS = 200;
   private static final long PATIENCE_MILLIS = 3_000;
@@ -37,44 +88,52 @@ final class DepotPoll {
   /** For depots that let the last round pass, so that a silent site does not slow each question. */
   private static final long SHORT_PATIENCE_MILLIS = 800;
 
-  private record Round(
+  private record Asker<Q, R>(Q request, Consumer<Polled<R>> done) {}
+
+  private record Round<Q, R>(
       long startedAt,
+      Fleet fleet,
       SortedMap<String, Site> missing,
-      Map<String, LogEnd> replies,
+      SortedMap<String, R> replies,
       List<Site> sites,
-      List<Consumer<DepotLogs>> askers) {}
+      List<Asker<Q, R>> askers) {}
 
   private final Host host;
   private final Genesis genesis;
   private final Catalog catalog;
+  private final Topic topic;
+  private final Protocol<Q, R> protocol;
   private final Alarm start;
-  private final List<Consumer<DepotLogs>> queued = new ArrayList<>();
-  private final Map<Long, Round> rounds = new LinkedHashMap<>();
+  private final List<Asker<Q, R>> queued = new ArrayList<>();
+  private final Map<Long, Round<Q, R>> rounds = new LinkedHashMap<>();
   private final Map<String, String> depotOfOwner = new HashMap<>();
   private final Set<String> silentBefore = new HashSet<>();
   private long nextStart = Long.MIN_VALUE;
 
-  DepotPoll(Host host, Genesis genesis, Catalog catalog) {
+  DepotPoll(Host host, Genesis genesis, Catalog catalog, Topic topic, Protocol<Q, R> protocol) {
+    this.topic = topic;
+    this.protocol = protocol;
     this.host = host;
     this.genesis = genesis;
     this.catalog = catalog;
     start = new Alarm(host.clock(), this::start);
-    host.network().listen(Topic.LOG_END, this::receive);
+    host.network().listen(topic, this::receive);
   }
 
   /** Calls back once, within a few seconds. */
-  void ask(Consumer<DepotLogs> done) {
-    queued.add(done);
-    start.by(Math.max(now(), nextStart));
+  void ask(Q request, Consumer<Polled<R>> done) {
+    queued.add(new Asker<>(request, done));
+    long wait = Math.max(now(), nextStart) - now();
+    start.within(wait + protocol.delayAt(host.clock().wallMillis() + wait));
   }
 
   private void start() {
-    nextStart = now() + SPACING_MILLIS;
+    Fleet fleet = catalog.current();
+    nextStart = now() + protocol.spacingMillis(fleet.sites().size());
     List<Site> sites =
-        catalog.current().sites().values().stream()
-            .filter(site -> site.joinedAt().isPresent())
-            .toList();
-    var round = new Round(now(), new TreeMap<>(), new HashMap<>(), sites, List.copyOf(queued));
+        fleet.sites().values().stream().filter(site -> site.joinedAt().isPresent()).toList();
+    var round =
+        new Round<Q, R>(now(), fleet, new TreeMap<>(), new TreeMap<>(), sites, List.copyOf(queued));
     queued.clear();
     sites.stream()
         .filter(site -> !site.isWrittenOff())
@@ -85,7 +144,7 @@ final class DepotPoll {
   }
 
   private void send(long name) {
-    if (!(rounds.get(name) instanceof Round round)) {
+    if (!(rounds.get(name) instanceof Round<Q, R> round)) {
       return;
     }
     long patience =
@@ -94,21 +153,25 @@ final class DepotPoll {
       finish(name, round);
       return;
     }
+    byte[] body =
+        protocol.encode(name, round.fleet, round.askers.stream().map(Asker::request).toList());
     for (Site asked : round.missing.values()) {
       // Only the owner of the newest pair is believed, since an earlier one may lack entries.
       String owner = catalog.current().sites().getOrDefault(asked.depot(), asked).owner();
       depotOfOwner.put(owner, asked.depot());
-      host.network().send(owner, Topic.LOG_END, LogEnd.encodeRequest(name));
+      host.network().send(owner, topic, body);
     }
     host.clock().after(RETRY_MILLIS, () -> send(name));
   }
 
   private void receive(String from, byte[] body) {
-    LogEnd end = LogEnd.decode(body);
+    R reply = protocol.decode(body);
+    LogEnd end = protocol.endOf(reply);
     if (depotOfOwner.get(from) instanceof String depot) {
       silentBefore.remove(depot);
-      if (rounds.get(end.round()) instanceof Round round && round.missing.remove(depot) != null) {
-        round.replies.put(depot, end);
+      if (rounds.get(end.round()) instanceof Round<Q, R> round
+          && round.missing.remove(depot) != null) {
+        round.replies.put(depot, reply);
         if (round.missing.isEmpty()) {
           finish(end.round(), round);
         }
@@ -116,16 +179,17 @@ final class DepotPoll {
     }
   }
 
-  private void finish(long name, Round round) {
+  private void finish(long name, Round<Q, R> round) {
     rounds.remove(name);
     silentBefore.addAll(round.missing.keySet());
     var roster = new Roster(round.sites.stream().map(Site::depot).toList());
     var sites = new HashMap<String, Site>();
     round.sites.forEach(site -> sites.put(site.depot(), site));
     var lengths = new TreeMap<String, Long>();
-    round.replies.forEach((depot, end) -> lengths.put(depot, end.position()));
-    long horizon =
-        round.replies.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER);
+    var ends = new TreeMap<String, LogEnd>();
+    round.replies.forEach((depot, reply) -> ends.put(depot, protocol.endOf(reply)));
+    ends.forEach((depot, end) -> lengths.put(depot, end.position()));
+    long horizon = ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER);
     var closes =
         new Cut(
             roster,
@@ -133,14 +197,16 @@ final class DepotPoll {
             horizon,
             (stream, depot) ->
                 closeOf(round, requireNonNull(sites.get(roster.names().get(depot))), stream));
-    var logs =
-        new DepotLogs(
-            closes, lengths, List.copyOf(round.missing.keySet()), new TreeMap<>(round.replies));
-    round.askers.forEach(asker -> asker.accept(logs));
+    var logs = new DepotLogs(closes, lengths, List.copyOf(round.missing.keySet()), ends);
+    List<R> replies = List.copyOf(round.replies.values());
+    for (int place = 0; place < round.askers.size(); place++) {
+      round.askers.get(place).done.accept(new Polled<>(round.fleet, logs, replies, place));
+    }
   }
 
-  private static long closeOf(Round round, Site site, int stream) {
-    if (round.replies.get(site.depot()) instanceof LogEnd end) {
+  private long closeOf(Round<Q, R> round, Site site, int stream) {
+    if (round.replies.get(site.depot()) instanceof R reply) {
+      LogEnd end = protocol.endOf(reply);
       // A newcomer may reply before its first closes are committed.
       return Math.max(end.closeOf(stream), site.firstClose(stream));
     }

@@ -12,10 +12,12 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.twin.DrainCheck;
 import java.util.HashMap;
@@ -28,8 +30,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Runs one-off questions. Each is an ordinary program of the background lane, so it has the same
- * privacy, quotas and recovery as any other. It is in the catalog only while its caller waits.
+ * Runs one-off questions. Each that is no {@link Lookup} is an ordinary program of the background
+ * lane, so it has the same privacy, quotas and recovery as any other. It is in the catalog only
+ * while its caller waits.
  *
  * <p>A node removes any question in its name that it does not hold, as after a restart. It tells
  * the others that it lives while it holds some, and they remove those of a node that is silent.
@@ -74,7 +77,8 @@ public final class Questions {
   private final Catalog catalog;
   private final Answers answers;
   private final Twins twins;
-  private final DepotPoll depots;
+  private final DepotPoll<DepotPoll.Ends, LogEnd> depots;
+  private final Lookups lookups;
   private final Alarm sweep;
   private final Map<String, Question> open = new TreeMap<>();
   private final Map<Long, Question> byProgram = new HashMap<>();
@@ -88,12 +92,19 @@ public final class Questions {
   /** For each other node with questions in the catalog, when it last showed that it lives. */
   private final Map<String, Long> lastHeard = new HashMap<>();
 
-  public Questions(Host host, Genesis genesis, Catalog catalog, Answers answers, Twins twins) {
+  public Questions(
+      Host host,
+      Genesis genesis,
+      Catalog catalog,
+      Answers answers,
+      Disclosures disclosures,
+      Twins twins) {
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
     this.twins = twins;
-    depots = new DepotPoll(host, genesis, catalog);
+    depots = new DepotPoll<>(host, genesis, catalog, Topic.LOG_END, DepotPoll.Ends.ALONE);
+    lookups = new Lookups(host, genesis, catalog, disclosures);
     sweep = new Alarm(host.clock(), this::sweep);
     host.network().listen(Topic.QUESTION, this::receive);
     catalog.watch(this::follow);
@@ -102,7 +113,11 @@ public final class Questions {
 
   /** Calls back once, within a few seconds. */
   public void pollDepots(Consumer<DepotLogs> done) {
-    depots.ask(done);
+    depots.ask(DepotPoll.Ends.ALONE, polled -> done.accept(polled.logs()));
+  }
+
+  Lookups lookups() {
+    return lookups;
   }
 
   /**
@@ -237,7 +252,7 @@ public final class Questions {
       question.drainBy(
           new Drain(
               host.clock(),
-              new Draining(Lane.BACKGROUND, depots::ask, false),
+              new Draining(Lane.BACKGROUND, this::pollDepots, false),
               program.id(),
               stages - 1,
               catalog.current().shards().size(),

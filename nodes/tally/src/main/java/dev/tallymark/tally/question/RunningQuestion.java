@@ -1,24 +1,36 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.MissingFacts;
-import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** A {@link Question} as the thread of its {@link Caller} has it. */
-public final class RunningQuestion {
+/** A deployed {@link Question} as the thread of its {@link Caller} has it. */
+public final class RunningQuestion implements QuestionRun {
   private final Caller caller;
   private final Question question;
-  private final long firstRead;
+  private final String account;
 
-  private RunningQuestion(Caller caller, Question question, long firstRead) {
+  // The plan itself is let go, since it may be large and the question may wait for long.
+  private final LookBack lookBack;
+  private final StartPoint covered;
+  private final List<Relation> outputs;
+  private final boolean mayWaitLonger;
+
+  private RunningQuestion(Caller caller, Question question, String account, QuestionPlan plan) {
     this.caller = caller;
     this.question = question;
-    this.firstRead = firstRead;
+    this.account = account;
+    lookBack = plan.compiled().lookBack();
+    covered = plan.covered();
+    outputs = plan.compiled().plan().outputs();
+    mayWaitLonger = plan.compiled().mayWaitLonger();
   }
 
   /** It ends when the caller goes away, if it has not been closed before. */
@@ -26,17 +38,7 @@ public final class RunningQuestion {
       Caller caller, String account, String source, Caller.Accepted plan, OptionalLong through) {
     Change.AddProgram change =
         new Change.AddProgram("", source, Time.NEVER, false, caller.author()).with(plan.compiled());
-    // A probe explains answers that have been given, and its reply names the lost sites.
-    requireNone(
-        account.equals(QuestionName.ASK)
-            ? MissingFacts.ofNewProgram(caller.fleet(), change)
-            : expired(caller, change.since()),
-        change.since());
-    if (caller.fleet().revisions().hasDroppedAny(change.startPoint().scope().allTables())) {
-      throw new QuestionFailed(
-          QuestionFailed.Kind.EXPIRED,
-          "A table that this question reads has expired with the facts of its time.");
-    }
+    KeptFacts.require(caller.fleet(), account, plan.compiled().lookBack());
     var request =
         new Questions.Request(
             account,
@@ -51,10 +53,25 @@ public final class RunningQuestion {
               node.atEnd().accept(() -> questions.close(opened, () -> {}));
               done.accept(opened);
             });
-    return new RunningQuestion(caller, question, change.since());
+    return new RunningQuestion(caller, question, account, plan.plan());
   }
 
-  /** Waits about a second at most. Throws {@link QuestionFailed} instead of giving a failure. */
+  @Override
+  public StartPoint covered() {
+    return covered;
+  }
+
+  @Override
+  public List<Relation> outputs() {
+    return outputs;
+  }
+
+  @Override
+  public boolean mayWaitLonger() {
+    return mayWaitLonger;
+  }
+
+  @Override
   public Question.Batch next() {
     Question.Batch batch = caller.await((_, done) -> question.next(done));
     if (!(batch.state() instanceof Question.Failed(Question.Cause cause, String reason))) {
@@ -63,7 +80,7 @@ public final class RunningQuestion {
     close();
     throw switch (cause) {
       case REFUSED -> {
-        requireNone(expired(caller, firstRead), firstRead);
+        KeptFacts.require(caller.fleet(), account, lookBack);
         yield new QuestionFailed(
             QuestionFailed.Kind.REFUSED,
             "The catalog has no room for this question. Delete some programs first.");
@@ -77,7 +94,7 @@ public final class RunningQuestion {
     };
   }
 
-  /** Empty until it runs. */
+  @Override
   public Optional<Tally.Usage> usage() {
     return caller.await(
         (node, done) ->
@@ -89,32 +106,15 @@ public final class RunningQuestion {
                     () -> done.accept(Optional.empty())));
   }
 
-  /** For one that is complete, and not yet closed. Empty if some shard did not say. */
-  OptionalLong undefinedResults() {
+  @Override
+  public OptionalLong undefinedResults() {
     return caller.await(
         (node, done) -> node.tally().undefinedResults(question.program().orElseThrow(), done));
   }
 
-  /** Returns once it has left the catalog. */
+  @Override
   public void close() {
     caller.<Boolean>await(
         (node, done) -> node.tally().questions().close(question, () -> done.accept(true)));
-  }
-
-  private static Optional<MissingFacts> expired(Caller caller, long firstRead) {
-    Fleet fleet = caller.fleet();
-    return MissingFacts.ofRun(fleet, fleet.version() + 1, firstRead);
-  }
-
-  private static void requireNone(Optional<MissingFacts> missing, long firstRead) {
-    if (missing.isPresent()) {
-      throw new QuestionFailed(
-          missing.get().areWrittenOff() ? QuestionFailed.Kind.REFUSED : QuestionFailed.Kind.EXPIRED,
-          "Facts %s, and this question reads %s.%s"
-              .formatted(
-                  missing.get().describe(),
-                  firstRead == Time.NEVER ? "all facts" : "those from " + firstRead,
-                  missing.get().areWrittenOff() ? " " + MissingFacts.ADVICE_ON_WRITE_OFF : ""));
-    }
   }
 }

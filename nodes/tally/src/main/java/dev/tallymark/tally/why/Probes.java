@@ -2,7 +2,9 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.need.RangeEnds;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Token;
 import dev.tallymark.language.core.Program;
@@ -15,7 +17,10 @@ import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
 import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.question.Lookup;
 import dev.tallymark.tally.question.Question;
+import dev.tallymark.tally.question.QuestionRun;
+import dev.tallymark.tally.question.RunningLookup;
 import dev.tallymark.tally.question.RunningQuestion;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +53,18 @@ record Probes(
   record Outcome(
       ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered, boolean mayWaitLonger) {}
 
+  /** All that the plan of a probe depends on, besides its rules. */
+  private record Settings(
+      StartPoint facts, long expiredThrough, RangeEnds ends, boolean hasLooseTicks) {
+    Result<QuestionPlan> plan(Program probe, Layout layout) {
+      return ends.during(
+          () ->
+              hasLooseTicks
+                  ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
+                  : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough));
+    }
+  }
+
   /** Runs work that reads the program's rules, within the compiler's limits. */
   <T> T compute(Supplier<T> work) {
     return caller.compute(source, () -> Result.of(ends.during(work), List.of()));
@@ -59,34 +76,38 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    return run(
-        caller.accept(
-            source,
-            layout ->
-                ends.during(() -> QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))),
-        enough);
+    return run(probe, new Settings(facts, expiredThrough, ends, false), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    return run(
-        caller.accept(
-            source,
-            layout ->
-                ends.during(
-                    () -> QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough))),
-        enough);
+    return run(probe, new Settings(facts, expiredThrough, ends, true), enough);
   }
 
-  private Outcome run(Caller.Accepted plan, Predicate<ProbeRows> enough) {
+  private QuestionRun start(Program probe, Settings settings) {
     // A probe's source has no rules. Nothing may take the program's own for it.
     // Once the program is removed, no depot discloses on its account but for the probe itself.
     boolean isDeployed =
         caller.fleet().programs().get(program.name()) instanceof Deployment now
             && now.origin() == program.origin();
     String text = isDeployed ? QuestionName.UNDISCLOSED_PROBE : "";
-    RunningQuestion run =
-        RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
+    Supplier<QuestionRun> deploy =
+        () -> {
+          Caller.Accepted plan = caller.accept(source, layout -> settings.plan(probe, layout));
+          return RunningQuestion.start(caller, program.name(), text, plan, OptionalLong.empty());
+        };
+    if (isDeployed
+        && caller.planLookup(source, probe, settings, settings::plan).orElse(null)
+            instanceof LookupPlan plan
+        && caller.refreshCatalog()) {
+      return new RunningLookup(
+          caller, new Lookup(plan, program.name(), OptionalLong.empty()), deploy);
+    }
+    return deploy.get();
+  }
+
+  private Outcome run(Program probe, Settings settings, Predicate<ProbeRows> enough) {
+    QuestionRun run = start(probe, settings);
     var rows = new ProbeRows();
     Optional<DepotLogs> logs = Optional.empty();
     while (logs.isEmpty() && !enough.test(rows)) {
@@ -100,7 +121,7 @@ record Probes(
       }
     }
     run.close();
-    return new Outcome(rows, logs, plan.plan().covered(), plan.plan().compiled().mayWaitLonger());
+    return new Outcome(rows, logs, run.covered(), run.mayWaitLonger());
   }
 
   static List<Term> rowOf(Tally.Answer answer) {

@@ -101,6 +101,11 @@ public record Blinding(
     return after.equals(inferences.get(after.key()));
   }
 
+  /** The count so far of the account that these tests would be added to. */
+  public long constantsNotedFor(InferenceAccount more) {
+    return accountAfter(more.withConstants(0, 0)).tests().constants();
+  }
+
   private InferenceAccount accountAfter(InferenceAccount more) {
     InferenceAccount filed = more;
     if (inferences.size() >= MAX_NAMED_INFERENCES && !inferences.containsKey(filed.key())) {

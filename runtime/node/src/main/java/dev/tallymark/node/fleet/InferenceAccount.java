@@ -32,6 +32,12 @@ public record InferenceAccount(
     return new InferenceAccount(otherProgram, otherAuthor, tests, lastConstants);
   }
 
+  /** The same kinds of test, with so many constants of this digest. */
+  public InferenceAccount withConstants(long count, long digest) {
+    var counted = new BlindedTests(count, tests.openValues(), tests.takesApart());
+    return new InferenceAccount(program, author, counted, digest);
+  }
+
   InferenceAccount plus(InferenceAccount more) {
     boolean addsConstants = more.tests.constants() > 0 && more.lastConstants != lastConstants;
     var added =

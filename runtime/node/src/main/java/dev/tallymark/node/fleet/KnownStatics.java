@@ -80,6 +80,11 @@ public final class KnownStatics extends AbstractMap<String, List<byte[]>> {
     later.putIfAbsent(rows.name(), () -> rows);
   }
 
+  /** Whether it knows a later table by this name. */
+  public boolean has(String table) {
+    return later.containsKey(table);
+  }
+
   /** An unknown table must never pass for an empty one. */
   public StaticTable.Rows later(String table) {
     Supplier<StaticTable.Rows> rows = later.get(table);

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +30,12 @@ public record MissingFacts(long through, List<String> writtenOff) {
 
   /** For a new program or a question. By giving a {@code since}, its caller accepts a write-off. */
   public static Optional<MissingFacts> ofNewProgram(Fleet fleet, Change.AddProgram program) {
-    return find(fleet, program.since(), _ -> program.startPoint().since().isEmpty());
+    return ofNewProgram(fleet, program.since(), program.startPoint());
+  }
+
+  /** The same for one that reads the facts from {@code firstRead} on. */
+  public static Optional<MissingFacts> ofNewProgram(Fleet fleet, long firstRead, StartPoint start) {
+    return find(fleet, firstRead, _ -> start.since().isEmpty());
   }
 
   private static Optional<MissingFacts> find(Fleet fleet, long since, Predicate<WriteOff> counts) {
