@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -140,6 +141,17 @@ class LookupsTest {
     assertThat(rows(ask(trail))).containsExactly(List.of("seen", "d002"));
     assertThat(fleet.deployablePlans).isZero();
     assertThat(fleet.chargedForDisclosures()).isEmpty();
+  }
+
+  @Test
+  void aScanThatCameLateStillRefutes() {
+    scan("P", "d000", HOUR);
+    fleet.closeAll(2 * HOUR, ALL);
+    byte[] late = Values.encode(List.of("P", "d001", HOUR + 1, "r", "arrive", 0L, "kim"));
+    fleet.member("d001-a").call(node -> node.append(0, List.of(late), true, _ -> {}));
+    fleet.closeAll(9 * HOUR, ALL);
+    assertThat(rows(ask(".late scan 6h\n" + LOST))).containsExactly(List.of("lost", "P", HOUR + 1));
+    assertThat(fleet.deployablePlans).isZero();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
@@ -78,7 +79,7 @@ public interface Tally {
      * Says, before the first poll, that only the answers of this output that begin with this value
      * are wanted. Others may then be left out, so the caller must still filter.
      */
-    default void narrow(String relation, byte[] firstValue) {}
+    default void narrow(String relation, Term firstValue) {}
 
     /**
      * Runs the task, perhaps at once, when all that has been polled would outlive a power cut. Only

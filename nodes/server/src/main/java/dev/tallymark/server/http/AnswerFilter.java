@@ -91,15 +91,7 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
     conditions.stream()
         .filter(condition -> condition.column == 0 && condition.operator.equals("="))
         .findFirst()
-        .ifPresent(first -> subscription.narrow(relation.orElseThrow(), encoded(first.constant)));
-  }
-
-  private static byte[] encoded(Term constant) {
-    return Values.encode(
-        List.of(
-            constant instanceof Term.Symbol(String text)
-                ? text
-                : (Object) ((Term.Numeric) constant).bits()));
+        .ifPresent(first -> subscription.narrow(relation.orElseThrow(), first.constant));
   }
 
   /** Every event that is no answer passes. */

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -81,9 +83,13 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
-  public void narrow(String relation, byte[] firstValue) {
+  public void narrow(String relation, Term firstValue) {
     if (unread() > EVENTS_A_POLL) {
-      search = log.search(relation, firstValue, position);
+      Object value =
+          firstValue instanceof Term.Symbol(String text)
+              ? text
+              : (Object) ((Term.Numeric) firstValue).bits();
+      search = log.search(relation, Values.encode(List.of(value)), position);
     }
   }
 

@@ -31,17 +31,21 @@ final class LoggedAnswers {
               Tally.Subscription opened =
                   node.tally().subscribe(program, Optional.empty(), () -> {});
               node.atEnd().accept(opened::cancel);
+              if (wanted.get(0) instanceof Term first) {
+                opened.narrow(relation, first);
+              }
               done.accept(opened);
             });
   }
 
-  /** Goes on from where it stopped, unless more than {@code mostUnread} answers are left. */
-  List<List<Term>> find(long mostUnread, int enough) {
+  /** Goes on from where it stopped, unless that takes reading more than so many answers. */
+  List<List<Term>> find(long mostRead, int enough) {
     var found = new ArrayList<List<Term>>();
     long unread = caller.<Long>await((_, done) -> done.accept(subscription.unread()));
-    if (unread > mostUnread) {
+    if (unread > mostRead && !wanted.containsKey(0)) {
       return found;
     }
+    long pollsLeft = 2 * (mostRead / Tally.Subscription.EVENTS_A_POLL);
     do {
       Page page =
           caller.await(
@@ -52,7 +56,7 @@ final class LoggedAnswers {
                           subscription.unread())));
       page.events.forEach(event -> take(event, found));
       unread = page.unread;
-    } while (unread > 0 && found.size() < enough);
+    } while (unread > 0 && found.size() < enough && --pollsLeft > 0);
     found.sort(ProbeRows.ORDER);
     return found;
   }

@@ -13,6 +13,7 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
@@ -96,7 +97,7 @@ class IndexSearchTest {
   void aValueWithManyRowsIsFoundInStepsAndLaterAnswersFollow() {
     addAnswers(30_000, 6);
     Subscriber reader = subscriber(Optional.empty());
-    reader.narrow("seen", Values.encode(List.of("P1")));
+    reader.narrow("seen", new Term.Symbol("P1"));
     assertThat(reader.poll(10)).isEmpty();
     addAnswers(500, 6);
     assertThat(drain(reader, "seen", "P1"))
@@ -114,7 +115,7 @@ class IndexSearchTest {
 
   private int pollsFor(String parcel, List<String> expected) {
     Subscriber reader = subscriber(Optional.empty());
-    reader.narrow("seen", Values.encode(List.of(parcel)));
+    reader.narrow("seen", new Term.Symbol(parcel));
     polls = 0;
     assertThat(drain(reader, "seen", parcel)).isEqualTo(expected);
     return polls;
@@ -124,7 +125,7 @@ class IndexSearchTest {
     var rows = new ArrayList<String>();
     for (Optional<String> cursor = Optional.empty(); ; ) {
       Subscriber page = subscriber(cursor);
-      page.narrow(output, Values.encode(List.of(parcel)));
+      page.narrow(output, new Term.Symbol(parcel));
       int before = rows.size();
       do {
         pick(page.poll(limit), output, parcel, rows);
