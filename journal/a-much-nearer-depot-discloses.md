@@ -28,4 +28,4 @@ None of these ways to fewer was built:
 | Start the twin's sync before the disclosure | 6 | hides only what a near depot has already removed |
 | **Sync both at once, with the mark holding the previous number and a copy of the writes since,** in two slots | 3 | sound, since a start repairs a short log from the copy. But backups, salvage and every other reader of a stopped store must then apply that copy too |
 
-The last is the one to build.
+The last [was built later](the-mark-is-synced-beside-the-log.md).
