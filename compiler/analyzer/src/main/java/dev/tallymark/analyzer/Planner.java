@@ -59,15 +59,7 @@ public final class Planner {
   static Result<Plan> plan(Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
     Result<Plan> plan =
         Result.of(analysis, files(analysis.program(), layout))
-            .then(
-                _ ->
-                    Order.remembering(
-                        () ->
-                            Blinding.plan(
-                                withLateUnionsSplit(analysis),
-                                layout,
-                                Planner::planOnValues,
-                                isAccepted)))
+            .then(_ -> Order.remembering(() -> planWithLateFacts(analysis, layout, isAccepted)))
             .then(OffsiteStay::check);
     // A depot's own work stays there if the shards may not do it.
     return plan.value().isEmpty()
@@ -75,6 +67,20 @@ public final class Planner {
             && asked.offloads()
         ? plan(analysis, new Layout.Fleet(shards), isAccepted)
         : plan;
+  }
+
+  private static Result<Plan> planWithLateFacts(
+      Analysis analysis, Layout layout, BooleanSupplier isAccepted) {
+    Result<Plan> plan =
+        Blinding.plan(withLateUnionsSplit(analysis), layout, Planner::planOnValues, isAccepted);
+    if (plan.value().isPresent() || !LateUnions.areIn(analysis.program())) {
+      return plan;
+    }
+    // A refusal would be given again for each copy of its rule.
+    Result<Plan> written =
+        Analyzer.analyzeGuarded(LateUnions.asWritten(analysis.program()))
+            .then(plain -> Blinding.plan(plain, layout, Planner::planOnValues, isAccepted));
+    return written.value().isEmpty() ? written : plan;
   }
 
   private static Analysis withLateUnionsSplit(Analysis analysis) {

@@ -119,6 +119,11 @@ final class QuestionFleet implements Caller {
   void play(Event event) {
     int stream = schema().streamNumber(event.stream());
     switch (event) {
+      // The depot gives it the same stamp, if the history is one that a depot could have had.
+      case Fact fact when fact.stream().endsWith("_late") -> {
+        byte[] row = Values.encode(fact.values().subList(0, fact.values().size() - 1));
+        call(fact.depot(), (node, done) -> node.append(stream - 1, List.of(row), true, done));
+      }
       case Fact fact ->
           call(
               fact.depot(),

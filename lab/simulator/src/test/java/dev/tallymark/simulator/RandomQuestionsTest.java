@@ -14,6 +14,7 @@ import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.random.IndirectNegations;
+import dev.tallymark.oracle.random.LateCases;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Cut;
@@ -37,6 +38,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -81,7 +83,18 @@ class RandomQuestionsTest {
     assertThat(outcomes.getOrDefault("refused", 0)).isLessThanOrEqualTo((int) SEEDS / 20);
   }
 
+  @Test
+  void norIsOneWrongUnderALateness() {
+    forEachSeed(LateCases::of, Trial::why);
+    assertThat(outcomes).containsKeys("DERIVED", "WAITING", "REFUTED", "too late");
+    assertThat(outcomes.getOrDefault("refused", 0)).isLessThanOrEqualTo((int) SEEDS / 20);
+  }
+
   private void forEachSeed(Consumer<Trial> check) {
+    forEachSeed((drawn, _) -> drawn, check);
+  }
+
+  private void forEachSeed(BiFunction<Case, Long, Case> change, Consumer<Trial> check) {
     List<String> failures =
         LongStream.range(FIRST, FIRST + SEEDS)
             .parallel()
@@ -89,7 +102,7 @@ class RandomQuestionsTest {
             .flatMap(
                 seed -> {
                   var random = new Random(new SplittableRandom(seed).nextLong());
-                  var trial = new Trial(seed, caseOf(seed, random), random);
+                  var trial = new Trial(seed, change.apply(caseOf(seed, random), seed), random);
                   try {
                     if (trial.begin()) {
                       check.accept(trial);
@@ -228,6 +241,7 @@ class RandomQuestionsTest {
       outcomes.merge("incomplete", why.isIncomplete() ? 1 : 0, Integer::sum);
       String what = output.name() + given + " is " + why.verdict();
       checkTree(why, output, what);
+      why.tooLate().forEach(fact -> checkTooLate(fact, what));
       if (!why.unreachable().isEmpty()) {
         return;
       }
@@ -247,6 +261,15 @@ class RandomQuestionsTest {
       if (matches(expected.withFewer, output, given)) {
         assertThat(why.verdict()).as(what).isNotEqualTo(Verdict.NO_CANDIDATE);
       }
+    }
+
+    /** It was stored, and no answer depends on it. */
+    private void checkTooLate(Reason named, String what) {
+      List<Fact> all = Event.facts(played);
+      List<Fact> others = all.stream().filter(fact -> !is(named, fact)).toList();
+      assertThat(others).as("%s despite %s", what, named.row()).hasSizeLessThan(all.size());
+      assertThat(model(others)).as("%s despite %s", what, named.row()).isEqualTo(model(all));
+      outcomes.merge("too late", 1, Integer::sum);
     }
 
     private void checkNeeds(Explanation why, String what) {

@@ -97,6 +97,14 @@ class LateScansTest {
         .isEqualTo(explain(SCAN, unbounded).exits(1));
   }
 
+  @Test
+  void soDoesThatOfAPrivateColumn() throws IOException {
+    String schema = SCAN.replace("status: symbol", "status: symbol private");
+    String leak = ".decl out(s: symbol) .output out out(s) :- scan{status: s}.";
+    assertThat(explain(schema + " late 6s", leak).exits(1))
+        .isEqualTo(explain(schema, leak).exits(1));
+  }
+
   private InProcess explain(String schema, String program) throws IOException {
     return InProcess.run(
         "explain", "--schema", write("schema.dl", schema), write("program.dl", program));

@@ -28,6 +28,10 @@ class TutorialTest {
     Path tutorial = Path.of(System.getProperty("tallymark.home"), "docs", "tutorial.md");
     int commands = 0;
     for (var block = BLOCK.matcher(Files.readString(tutorial)); block.find(); ) {
+      // These commands need a fleet, and are CompleteAlertIT's.
+      if (block.group(2).equals("sh")) {
+        continue;
+      }
       if (!block.group(2).equals("console")) {
         Path file = directory.resolve(requireNonNull(block.group(1), "a snippet has a file name"));
         Files.createDirectories(file.getParent());
@@ -61,6 +65,11 @@ class TutorialTest {
         words.stream()
             .skip(1)
             .map(word -> word.matches(".*\\.dl|facts|out") ? directory.resolve(word) + "" : word)
+            .map(
+                word ->
+                    word.startsWith("examples/")
+                        ? System.getProperty("tallymark.home") + "/" + word
+                        : word)
             .toArray(String[]::new);
     var printed = new StringWriter();
     var writer = new PrintWriter(printed);

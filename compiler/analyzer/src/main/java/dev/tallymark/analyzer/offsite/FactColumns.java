@@ -15,9 +15,11 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.language.rules.LateUnions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,6 +65,11 @@ final class FactColumns {
     }
     telling.put(stream.name(), columns);
     leads.put(stream.name(), lead);
+    for (Relation other : readAsOneWith(stream, plan)) {
+      long[] ofOther = unbounded(other.columns().size());
+      ofOther[other.indexOf(Column.Role.CLOCK)] = 0;
+      leads.put(other.name(), ofOther);
+    }
     for (Stage stage : plan.stages()) {
       for (List<Step> stratum : stage.strata()) {
         for (int round = 0; follow(stratum, round >= MOST_ROUNDS); round++) {
@@ -70,6 +77,22 @@ final class FactColumns {
         }
       }
     }
+  }
+
+  /** Under a lateness, the latest fact behind a row may be a punctual or a late one. */
+  private static List<Relation> readAsOneWith(Relation stream, Plan plan) {
+    Schema schema = plan.schema();
+    Relation source = schema.sourceOf(stream.name()).orElse(stream);
+    String companion = Schema.companionOf(source.name());
+    boolean hasLateness =
+        plan.streams().contains(companion)
+            && plan.stages().stream()
+                .flatMap(stage -> stage.strata().stream())
+                .flatMap(List::stream)
+                .flatMap(step -> Steps.atoms(step).stream())
+                .flatMap(atom -> atom.arguments().stream())
+                .anyMatch(LateUnions::isRecorded);
+    return hasLateness ? List.of(source, schema.find(companion).orElseThrow()) : List.of();
   }
 
   boolean hasSingleFacts(String table) {

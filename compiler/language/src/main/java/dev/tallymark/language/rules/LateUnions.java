@@ -219,7 +219,8 @@ public final class LateUnions {
         .toList();
   }
 
-  private static boolean isRecorded(Term term) {
+  /** Whether this is the variable by which a union reads the stamp of a late fact. */
+  public static boolean isRecorded(Term term) {
     return term instanceof Term.Variable variable && variable.name().startsWith(RECORDED);
   }
 

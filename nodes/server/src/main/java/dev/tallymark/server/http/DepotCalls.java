@@ -211,7 +211,7 @@ final class DepotCalls {
                     it -> machines.role().appendFromSource(it, stream, rows, keepLate, done),
                     () -> machines.role().append(stream, rows, keepLate, done)),
             reply -> {
-              traffic.appended(reply, System.nanoTime() - start);
+              traffic.appended(reply, isDeclaredLate(stream), System.nanoTime() - start);
               if (reply instanceof Depot.Late(var late)) {
                 Problem refusal = late(facts.linesOf(late));
                 if (keepLate || asksToKeepLate.isPresent()) {

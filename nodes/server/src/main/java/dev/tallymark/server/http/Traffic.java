@@ -20,6 +20,7 @@ final class Traffic {
   private long ackNanos;
   private long open;
   private long acked;
+  private long countedLate;
   private long kept;
   private long refused;
 
@@ -34,11 +35,13 @@ final class Traffic {
         });
   }
 
-  void appended(Depot.Reply reply, long nanos) {
+  void appended(Depot.Reply reply, boolean isDeclaredLate, long nanos) {
     switch (reply) {
-      case Depot.Acked(int count, var late, _) -> {
+      case Depot.Acked(int count, var late, var tooLate) -> {
         acked += count - late.size();
-        kept += late.size();
+        int counted = isDeclaredLate ? late.size() - tooLate.size() : 0;
+        countedLate += counted;
+        kept += late.size() - counted;
         ackNanos += nanos;
         for (int i = 0; i < BOUNDS_MILLIS.length; i++) {
           acksWithin[i] += Math.ceilDiv(nanos, 1_000_000) <= BOUNDS_MILLIS[i] ? 1 : 0;
@@ -70,6 +73,7 @@ final class Traffic {
   void writeFacts(Exposition out) {
     out.counter("tallymark_facts_total", "Facts that were posted to this node, repeats included.")
         .value(acked, "outcome", "acked")
+        .value(countedLate, "outcome", "counted_late")
         .value(kept, "outcome", "late_kept")
         .value(refused, "outcome", "late_refused");
     out.histogram(
