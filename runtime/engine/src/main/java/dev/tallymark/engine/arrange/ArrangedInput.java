@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.Due;
@@ -34,12 +35,21 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** A sleeping program is woken this many times in a window, to let old rows go. */
   private static final int RELEASES_PER_WINDOW = 64;
 
+  /** A shorter window counts as up to this long, while the arrangement keeps such rows anyway. */
+  private static final long LONGEST_BORROWED_MILLIS = 3_600_000;
+
+  /** Programs that began together must not all be woken by the same closes. */
+  private static final int STEP_LENGTHS = 1_024;
+
   /** In place of the number of a stream. */
   private static final int TICKS = -1;
 
   private final ArrangedRead read;
   private final ArrangedTable table;
-  private final long stepMillis;
+  private final long windowMillis;
+
+  /** Its steps are shorter than the longest by up to a half. */
+  private final double stepPart;
   private final int[] lagStreams;
   private final long[] lagMillis;
 
@@ -64,7 +74,9 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
             .flatMap(trigger -> trigger.lookups().stream())
             .anyMatch(lookup -> !lookup.negated());
     stream = read.spec().stream();
-    stepMillis = Math.max(1, read.windowMillis() / RELEASES_PER_WINDOW);
+    windowMillis = read.windowMillis();
+    int hash = HashCommon.mix(read.triggers().stream().map(one -> one.atom().arguments()).toList().toString().hashCode());
+    stepPart = 1 - Math.floorMod(hash, STEP_LENGTHS) / (2.0 * STEP_LENGTHS);
     lagStreams =
         read.retention().stream()
             .mapToInt(lag -> lag.stream().map(schema::streamNumber).orElse(TICKS))
@@ -198,10 +210,17 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   /** Asks to be woken when its floor could rise by a step. */
   final void addStepsTo(Due due) {
-    addStep(due, stream);
-    addStep(due, delayStream);
+    Arrangement rows = table.arrangement();
+    long kept =
+        rows.tail() < rows.head()
+            ? Saturating.subtract(settledThrough(), rows.segmentAt(rows.tail()).latest())
+            : 0;
+    long window = Math.max(windowMillis, Math.min(kept, LONGEST_BORROWED_MILLIS));
+    long step = Math.max(1, (long) (window * stepPart) / RELEASES_PER_WINDOW);
+    addStep(due, stream, step);
+    addStep(due, delayStream, step);
     for (int other : lagStreams) {
-      addStep(due, other);
+      addStep(due, other, step);
     }
   }
 
@@ -213,7 +232,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
     return number == TICKS ? settled.ticksKnownThrough() : settled.through(number);
   }
 
-  private void addStep(Due due, int number) {
+  private void addStep(Due due, int number, long stepMillis) {
     long closed = settledClose(number);
     if (closed == Time.FOR_EVER) {
       return;

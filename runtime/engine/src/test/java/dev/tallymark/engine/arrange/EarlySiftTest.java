@@ -45,6 +45,20 @@ class EarlySiftTest {
     assertThat(rig.answers).hasSize(3);
   }
 
+  @Test
+  void aSelectionSleepsThroughMostClosesWhileOthersKeepItsRowsAnyway() {
+    var selection =
+        new ArrangedRig(
+            ".decl out(p: symbol, t: time) .output out\nout(p, t) :- scan{parcel: p, at: t}, t < 5.",
+            LocalWork.ALL_ON_SHARDS,
+            ArrangementLimits.DEFAULT);
+    selection.append("scan", "p", 10L);
+    selection.advance(closedThrough(10_000_000));
+
+    assertThat(selection.engine.due().isReachedBy(closedThrough(10_020_000))).isFalse();
+    assertThat(selection.engine.due().isReachedBy(closedThrough(10_060_000))).isTrue();
+  }
+
   private boolean isDisturbedByScanAt(long clock) {
     rig.rowsOf("scan").append(Values.encode(List.of("p" + clock, clock)));
     return rig.engine.inputs().stream().anyMatch(ArrangedInput::hasNewRows);

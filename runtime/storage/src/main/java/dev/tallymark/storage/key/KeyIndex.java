@@ -29,7 +29,10 @@ public final class KeyIndex {
   /** The buffers have the keys of the rows from this position on. */
   private long bufferedFrom;
 
-  private long tail;
+  /** A bound on their texts, which spares a small append a look at each of them. */
+ private long mostText;
+
+ private long tail;
 
   public KeyIndex(FileStore folder, Workers workers, TableLimits limits) {
     this.workers = workers;
@@ -50,9 +53,13 @@ public final class KeyIndex {
     return bytes;
   }
 
-  /** Whether the buffers should be written, now that the rows reach this position. */
-  public boolean isFull(long head) {
-    return head - bufferedFrom >= limits.bufferRows() || bufferedText() >= limits.bufferBytes();
+  /** Whether the buffers should be written, now that rows of so many bytes reach this position. */
+  public boolean isFull(long head, long newBytes) {
+    mostText += newBytes;
+    if (mostText >= limits.bufferBytes()) {
+      mostText = bufferedText();
+    }
+    return head - bufferedFrom >= limits.bufferRows() || mostText >= limits.bufferBytes();
   }
 
   /** Writes the buffers as a run. */

@@ -144,7 +144,7 @@ public final class RowTable {
       greatestClock = Math.max(greatestClock, latest);
       listener.accept(position);
       segments.packIfFull();
-      if (keys.isFull(segments.head())) {
+      if (keys.isFull(segments.head(), bytes)) {
         keys.flushFull(segments.head());
       }
     }
