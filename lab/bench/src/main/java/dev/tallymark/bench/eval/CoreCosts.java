@@ -17,11 +17,11 @@ import java.util.stream.IntStream;
 
 /**
  * How a twin's time falls with its cores: {@code CoreCosts NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY
- * CORES...}, with the programs as in {@link SharingCosts}. The twins of two shards have real
+ * CORES... [now]}, with the programs as in {@link SharingCosts}. The twins of two shards have real
  * threads, one at a time, in a fleet of virtual time, so no depot's speed bounds them. The programs
- * are deployed on 50 hours of facts, with answers from ten hours ago. Then each close brings a
- * second of one node's facts at the full size. Last, a tenth as many programs backfill beside
- * those.
+ * are deployed on 50 hours of facts, with answers from ten hours ago or from {@code now}. Then each
+ * close brings a second of one node's facts at the full size. Last, a tenth as many programs
+ * backfill beside those.
  */
 public final class CoreCosts {
   private static final long HOUR = 3_600_000;
@@ -54,21 +54,23 @@ public final class CoreCosts {
         SharingCosts.sources(northgate, arguments[1], Profile.of(1, 600, 40_000_000))
             .limit(Integer.parseInt(arguments[2]))
             .toList();
-    for (String cores : List.of(arguments).subList(4, arguments.length)) {
+    var counts = new ArrayList<>(List.of(arguments).subList(4, arguments.length));
+    long start = counts.remove("now") ? HISTORY_MILLIS : START;
+    for (String cores : counts) {
       int count = Integer.parseInt(cores);
       try (var pool = new ForkJoinPool(Math.max(1, count - 1))) {
         new CoreCosts(northgate, Long.parseLong(arguments[3]) / 24, new PooledWorkers(pool, count))
-            .play(sources);
+            .play(sources, start);
       }
     }
   }
 
-  private void play(List<Source> sources) {
+  private void play(List<Source> sources, long start) {
     fleet.world.run(5_000);
     while (fleet.closed() < HISTORY_MILLIS) {
       fleet.closeAfter(HOUR / 4);
     }
-    var running = new ProgressWaits(fleet, fleet.deploy(sources, START));
+    var running = new ProgressWaits(fleet, fleet.deploy(sources, start));
     measure("backfill", () -> closeUntilLive(running, 1_000));
     long step = SHARDS * FACTS_PER_CLOSE * HOUR / profile.factsPerHour();
     Runnable live = () -> IntStream.range(0, CLOSES).forEach(_ -> fleet.closeAfter(step));

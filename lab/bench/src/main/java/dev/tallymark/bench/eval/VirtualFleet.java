@@ -116,7 +116,7 @@ final class VirtualFleet {
                 new Source(
                     sources.get(i).name().replace(".dl", "") + "_" + (before + i),
                     sources.get(i).text()))
-        .map(source -> planned(source, start, LocalWork.ON_SHARDS))
+        .map(source -> planned(source, start, LocalWork.ALL_ON_SHARDS))
         .toList()
         .forEach(catalog::apply);
     return catalog.fleet().programs().values().stream().filter(one -> one.id() > version).toList();

@@ -1,6 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.Due;
@@ -11,6 +10,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -50,6 +50,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   /** Its steps are shorter than the longest by up to a half. */
   private final double stepPart;
+
   private final int[] lagStreams;
   private final long[] lagMillis;
 
@@ -75,7 +76,13 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
             .anyMatch(lookup -> !lookup.negated());
     stream = read.spec().stream();
     windowMillis = read.windowMillis();
-    int hash = HashCommon.mix(read.triggers().stream().map(one -> one.atom().arguments()).toList().toString().hashCode());
+    int hash =
+        HashCommon.mix(
+            read.triggers().stream()
+                .map(one -> one.atom().arguments())
+                .toList()
+                .toString()
+                .hashCode());
     stepPart = 1 - Math.floorMod(hash, STEP_LENGTHS) / (2.0 * STEP_LENGTHS);
     lagStreams =
         read.retention().stream()

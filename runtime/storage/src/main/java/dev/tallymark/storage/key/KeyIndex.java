@@ -30,9 +30,9 @@ public final class KeyIndex {
   private long bufferedFrom;
 
   /** A bound on their texts, which spares a small append a look at each of them. */
- private long mostText;
+  private long mostText;
 
- private long tail;
+  private long tail;
 
   public KeyIndex(FileStore folder, Workers workers, TableLimits limits) {
     this.workers = workers;
