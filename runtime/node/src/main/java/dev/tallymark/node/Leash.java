@@ -56,6 +56,12 @@ public final class Leash {
   /** About what the last pages of its tables leave free. */
   private static final long PARTLY_FILLED_BYTES = 2 << 20;
 
+  /** Of the lane's free memory. Many programs may be reading ahead at once. */
+  private static final long READ_AHEAD_PART = 32;
+
+  private static final long LEAST_READ_AHEAD_BYTES = 512 << 10;
+  private static final long MOST_READ_AHEAD_BYTES = 32 << 20;
+
   private static final long STRAIN_MILLIS = 5_000;
   private static final long STRAIN_WORK = 100_000_000;
   private static final long FLOOD_BYTES = 256 << 10;
@@ -331,6 +337,12 @@ public final class Leash {
   /** Whether it takes much of the room that its lane uses. */
   public boolean isLarge() {
     return kennel.isLarge(this);
+  }
+
+  /** How much it may grow by input that could as well wait for its closes. */
+  public long readAheadBytes() {
+    return Math.clamp(
+        kennel.freeBytes() / READ_AHEAD_PART, LEAST_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES);
   }
 
   /** Whether it could keep so much more that no input explains, and be far from being stopped. */

@@ -60,7 +60,7 @@ public record DrainCheck(
       // A program at rest may not have looked at the newest rows of its arrangements yet.
       evaluations.arrangements().poll();
     }
-    return hasLogs && evaluations.atRest(program).isPresent();
+    return hasLogs && evaluations.isDrained(program);
   }
 
   public Out write(Out out) {

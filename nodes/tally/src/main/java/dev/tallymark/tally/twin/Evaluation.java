@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
@@ -62,12 +63,14 @@ final class Evaluation implements InputOwner {
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
+  private final ReadWindow readWindow = new ReadWindow();
   private final List<SavedStage> unread = new ArrayList<>(0);
   private List<Item.Derived> unsent = new ArrayList<>();
   private long backlog;
   private long ballast;
   private long weighAt;
   private long weighedBytes;
+  private long ceiling = Time.FOR_EVER;
   private boolean rested;
   private boolean resting;
   private long workAtRest;
@@ -107,6 +110,9 @@ final class Evaluation implements InputOwner {
           leash.metered(
               (send, tuple) -> {
                 passed.sent(send);
+                if (!(planned.send(stage, send) instanceof Send.Answer)) {
+                  readWindow.sentToLaterStage();
+                }
                 if (unsent.isEmpty()) {
                   outlet.expect(this);
                 }
@@ -221,7 +227,9 @@ final class Evaluation implements InputOwner {
 
   @Override
   public boolean poll(ArrangedEngine engine, long fuel) {
-    boolean idle = leash.charge(engine, () -> !engine.poll(fuel));
+    boolean idle =
+        leash.charge(engine, () -> !engine.poll(fuel))
+            && (isHeldBack() || !engine.hasRowsAboveCeiling());
     workAtRest = leash.work();
     if (leash.work() >= weighAt) {
       weighAt = leash.work() + WORK_A_WEIGHING;
@@ -318,6 +326,30 @@ final class Evaluation implements InputOwner {
     rested |= done;
     resting = done;
     return done;
+  }
+
+  ReadWindow readWindow() {
+    return readWindow;
+  }
+
+  /** Gives its engines the ceiling of its {@link #readWindow}, and says whether that has risen. */
+  boolean applyCeiling() {
+    long before = ceiling;
+    ceiling = readWindow.ceiling();
+    if (ceiling != before) {
+      stages.values().forEach(stage -> stage.readUpTo(ceiling));
+    }
+    return ceiling > before;
+  }
+
+  /** At rest: whether it has left rows in the store, so that a later cut is not finished. */
+  boolean isHeldBack() {
+    for (TallyStage stage : stages.values()) {
+      if (stage.isHeldBack()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether it has yet to work through its first cut. */
@@ -425,6 +457,8 @@ final class Evaluation implements InputOwner {
     long excused = leash.queue(queuedBytes());
     weighedBytes = ownBytes();
     leash.weigh(Math.max(0, weighedBytes - excused), () -> unpagedBytes() - excused);
+    readWindow.weigh(weighedBytes, leash.readAheadBytes());
+    var _ = applyCeiling();
   }
 
   private long unpagedBytes() {

@@ -104,6 +104,12 @@ final class Evaluations {
   /** Those whose later stages may not count on all of a finished cut. */
   private final Set<Long> stepping = new HashSet<>();
 
+  /** Those whose {@link ReadWindow} is limited. */
+  private final Set<Evaluation> limitedReaders = new LinkedHashSet<>();
+
+  /** Those that rest with rows left in the store. They sleep through no cut. */
+  private final Set<Long> heldBack = new LinkedHashSet<>();
+
   private final Arrangements arrangements;
   private final ExtractRouter extracts = new ExtractRouter();
   private final Kennel kennel;
@@ -280,6 +286,7 @@ final class Evaluations {
             rouse(one);
           }
         });
+    heldBack.forEach(program -> rouse(requireNonNull(running.get(program))));
     inputs = newer;
     Present before = present;
     present = Present.of(newer.values());
@@ -306,7 +313,8 @@ final class Evaluations {
 
   /** The cuts for which each program has sent all that follows. */
   Mostly<StageCuts> finished() {
-    Stream<Long> unfinished = Stream.concat(awake.all(), uncut.stream());
+    Stream<Long> unfinished =
+        Stream.concat(Stream.concat(awake.all(), uncut.stream()), heldBack.stream());
     return inputs.with(
         ProgramSet.of(Stream.concat(unfinished, stepping.stream()).toList()), this::sentOnUnder);
   }
@@ -319,7 +327,29 @@ final class Evaluations {
 
   /** The cuts that one running program has worked through, with the ticks that it may make yet. */
   StageCuts finished(long program) {
-    return awake.has(program) ? requireNonNull(running.get(program)).finished() : inputOf(program);
+    return awake.has(program) || heldBack.contains(program)
+        ? requireNonNull(running.get(program)).finished()
+        : inputOf(program);
+  }
+
+  /** Whether it has worked through all that it has been given. */
+  boolean isDrained(long program) {
+    return atRest(program).isPresent() && !heldBack.contains(program);
+  }
+
+  List<Evaluation> limitedReaders() {
+    return List.copyOf(limitedReaders);
+  }
+
+  /** The program's {@link ReadWindow} has been reviewed. */
+  void followReadWindow(Evaluation evaluation) {
+    if (evaluation.applyCeiling() && !isDrained(evaluation.program().id())) {
+      rouse(evaluation);
+      again.run();
+    }
+    if (!evaluation.readWindow().isLimited()) {
+      limitedReaders.remove(evaluation);
+    }
   }
 
   int awakeCount() {
@@ -360,7 +390,7 @@ final class Evaluations {
     changed = true;
   }
 
-  private StageCuts inputOf(long program) {
+  StageCuts inputOf(long program) {
     return uncut.contains(program) ? StageCuts.NONE : inputs.of(program);
   }
 
@@ -582,7 +612,7 @@ final class Evaluations {
       backlogged.add(evaluation);
     }
     if (!awake.has(program)) {
-      StageCuts finished = inputOf(program);
+      StageCuts finished = finished(program);
       awake.add(program, present.isFarAheadOf(finished));
       evaluation.sleptThrough(finished);
     }
@@ -613,9 +643,21 @@ final class Evaluations {
       backlogged.remove(evaluation);
       unfiled.add(program);
     }
+    get(program).ifPresent(this::noteReadWindow);
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
     workSinceStated += slice.work + RunQueue.VISIT_WORK;
+  }
+
+  private void noteReadWindow(Evaluation evaluation) {
+    if (evaluation.isHeldBack()) {
+      heldBack.add(evaluation.program().id());
+    } else {
+      heldBack.remove(evaluation.program().id());
+    }
+    if (evaluation.readWindow().isLimited()) {
+      limitedReaders.add(evaluation);
+    }
   }
 
   private final class Keeper implements Evaluation.Keeper {
@@ -639,6 +681,8 @@ final class Evaluations {
     stepping.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
     oldestFirst.remove(program);
+    heldBack.remove(program);
+    limitedReaders.remove(evaluation);
     backlogged.remove(evaluation);
     if (!evaluation.packedAnswers().isEmpty()) {
       lostAnswers.add(program);

@@ -467,6 +467,19 @@ final class Frontier implements DepotSource.Owner {
                 && (!source.hasSealed() || source.progress().isFarBehind(orderedAs(program))));
   }
 
+  /** Those that are within reach, and may have much to send for some program or arrangement. */
+  List<String> depotsSendingTheirPast() {
+    return sources.values().stream()
+        .filter(source -> !source.isOutOfReach() && !cuts().isWrittenOff(source.depot()))
+        .filter(
+            source ->
+                !source.hasSealed()
+                    || rows.isBehind(source.depot())
+                    || !source.progress().farBehind(programs).isEmpty())
+        .map(DepotSource::depot)
+        .toList();
+  }
+
   /** Whether these terms would stop some depot that has not closed for ever. */
   boolean stopsAnyDepot(long program, Map<Long, Long> stopsByStream) {
     return sources.values().stream()

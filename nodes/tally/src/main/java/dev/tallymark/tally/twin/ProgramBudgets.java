@@ -47,6 +47,7 @@ final class ProgramBudgets {
   private final Set<Long> held = new TreeSet<>();
   private final DiskRoom disk;
   private final Clock clock;
+  private final ReadWindowReview readWindows;
 
   /** By program, when some depot was last far behind another while room was short. */
   private final Map<Long, Long> delayedAt = new TreeMap<>();
@@ -66,6 +67,7 @@ final class ProgramBudgets {
     this.kennel = kennel;
     this.disk = disk;
     this.clock = clock;
+    readWindows = new ReadWindowReview(evaluations, frontier, clock);
     restoredAreDelayedUntil = clock.steadyMillis() + FORGETTING_MILLIS;
   }
 
@@ -85,9 +87,9 @@ final class ProgramBudgets {
     var stops = new TreeMap<Long, Long>();
     var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
     withoutRoom.clear();
+    boolean forAll = kennel.isFull() || disk.isNearlyFull();
     if (isCrowded()) {
       // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
-      boolean forAll = kennel.isFull() || disk.isNearlyFull();
       evaluations.all().stream()
           .filter(one -> one.leash().isLarge())
           .forEach(one -> byStream.put(one.program().id(), restrain(one, forAll)));
@@ -95,6 +97,7 @@ final class ProgramBudgets {
       byStream.values().removeIf(Map::isEmpty);
       byStream.forEach((program, some) -> stops.put(program, Collections.max(some.values())));
     }
+    readWindows.run(forAll);
     endDelays();
     held.forEach(program -> stops.put(program, Pace.HELD));
     var newer = new Pace(stops, byStream, RowPace.FREE);
@@ -188,6 +191,7 @@ final class ProgramBudgets {
     return !evaluations.areAtRest()
         || !pace.stops().isEmpty()
         || !delayedAt.isEmpty()
+        || !evaluations.limitedReaders().isEmpty()
         || isCrowded();
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
@@ -20,6 +21,10 @@ final class TallyStage {
   private @Nullable Cut handed;
 
   private @Nullable Cut finished;
+  private boolean isHeldBack;
+
+  /** Since the cut was given. */
+  private boolean hasCeilingMoved;
 
   TallyStage(Engine engine, TickLimit ticks, TickYield passed) {
     this.engine = engine;
@@ -56,6 +61,19 @@ final class TallyStage {
     return ticks.apply(cut, ticksReached(), engine, passed);
   }
 
+  /** See {@link ArrangedEngine#readUpTo}. */
+  void readUpTo(long ceiling) {
+    if (engine instanceof ArrangedEngine arranged) {
+      arranged.readUpTo(ceiling);
+      hasCeilingMoved = true;
+    }
+  }
+
+  /** Whether it came to rest with rows left in the store, and maybe with its cut unfinished. */
+  boolean isHeldBack() {
+    return isHeldBack;
+  }
+
   /** The engine was at rest, and did not await this cut. */
   void sleptThrough(@Nullable Cut cut) {
     finished = cut;
@@ -69,6 +87,7 @@ final class TallyStage {
     Cut before = last();
     if (cut != null && before == handed && (cut != given || hasTicksLeft(cut))) {
       given = cut;
+      hasCeilingMoved = false;
       long from = Math.max(ticksReached(), ticks.firstTick());
       handed = limit(cut);
       passed.begin(from, handed.horizon());
@@ -76,6 +95,16 @@ final class TallyStage {
     }
     boolean done = leash.run(engine, mustYield);
     finished = last() == before ? finished : last() == handed ? given : last();
+    isHeldBack =
+        done
+            && engine instanceof ArrangedEngine arranged
+            && (last() != handed || arranged.hasRowsAboveCeiling());
+    if (isHeldBack && last() != handed) {
+      boolean couldGoFurther = cut != null && (cut != given || hasCeilingMoved);
+      handed = last();
+      given = null;
+      return !couldGoFurther;
+    }
     return done && (cut == null || (cut == given && !hasTicksLeft(cut)));
   }
 

@@ -98,6 +98,13 @@ class ArrangementsTest {
   }
 
   @Test
+  void programsThatLeaveRowsInTheStore() {
+    for (List<String> shapes : List.of(Variants.SILENCES, Variants.JOINS, Variants.LOCAL_JOINS, Variants.LOCAL_COUNTS, Variants.COUNTS, Variants.LINEAGES, Variants.KEYED)) {
+      trials(15, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::runUnderCeilings);
+    }
+  }
+
+  @Test
   void programsThatAreRewrittenToSearchByKey() {
     for (LocalWork where : List.of(LocalWork.ON_SHARDS, LocalWork.ALL_ON_SHARDS)) {
       List<SharedTwinTrial.Use> uses =

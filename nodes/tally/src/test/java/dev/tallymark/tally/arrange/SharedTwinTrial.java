@@ -74,7 +74,9 @@ final class SharedTwinTrial {
 
   private record Checkpoint(Saving programs, byte[] arrangements) {}
 
-  private final RandomGenerator random;
+  
+
+private final RandomGenerator random;
   private final Schema schema;
   private final DepotLogs logs;
   private final ArrangementLimits limits;
@@ -99,6 +101,7 @@ final class SharedTwinTrial {
   private boolean shared;
   private boolean forgot;
   private boolean refutesEarly;
+ private boolean hasCeilings;
 
   SharedTwinTrial(Case subject, List<String> programs, int shards, RandomGenerator random) {
     this(subject, programs, new Layout.Fleet(shards), random);
@@ -157,6 +160,12 @@ final class SharedTwinTrial {
   Use runWithEarlyRefutations() {
     refutesEarly = true;
     return run();
+  }
+
+  /** Programs leave rows in the store, and finish each cut in parts. */
+  Use runUnderCeilings() {
+    hasCeilings = true;
+    return runWithEarlyRefutations();
   }
 
   /** Nearly always some checkpoint is under way, and the twin crashes as soon as it is done. */
@@ -249,7 +258,8 @@ final class SharedTwinTrial {
               extracts.add(planned, stage, engine, owner);
               return engine;
             });
-    running.put(planned.id(), new Running(planned, chain, positions.clone(), positions.clone()));
+    if (hasCeilings) { chain.readUnderCeilings(); }
+running.put(planned.id(), new Running(planned, chain, positions.clone(), positions.clone()));
   }
 
   private void addOrRemove() {

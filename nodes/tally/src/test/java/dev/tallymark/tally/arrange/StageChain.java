@@ -1,5 +1,9 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.seal.Time;
+import java.util.HashMap;
+import java.util.Map;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -37,6 +41,9 @@ final class StageChain implements InputOwner {
   private final List<Boolean> resting = new ArrayList<>();
   private final BitSet busyWithCut = new BitSet();
   private Optional<Cut> depots = Optional.empty();
+
+private boolean hasCeilings;
+private final Map<Integer, Long> ceilings = new HashMap<>();
 
   /** {@code saved} is empty for a new one. */
   StageChain(Planned planned, Set<String> answers, List<byte[]> saved, Engineer engineer) {
@@ -79,6 +86,11 @@ final class StageChain implements InputOwner {
     depots = Optional.of(cut);
   }
 
+  /** From now on each cut is worked through in parts, under a ceiling that rises. */
+  void readUnderCeilings() {
+    hasCeilings = true;
+  }
+
   /** Says whether it has come to rest. */
   boolean work(long fuel) {
     boolean done = true;
@@ -95,6 +107,10 @@ final class StageChain implements InputOwner {
         busyWithCut.set(i, true);
         asleep = false;
       }
+      if (!asleep && stopsAtCeiling(i)) {
+        done = false;
+        continue;
+      }
       resting.set(i, asleep || engine.run(fuel));
       if (resting.get(i)) {
         busyWithCut.set(i, false);
@@ -106,6 +122,25 @@ final class StageChain implements InputOwner {
       done &= resting.get(i);
     }
     return done;
+  }
+
+  private boolean stopsAtCeiling(int i) {
+    if (!hasCeilings || !busyWithCut.get(i) || !(engines.get(i) instanceof ArrangedEngine engine)) {
+      return false;
+    }
+    long ceiling = ceilings.getOrDefault(i, 0L);
+    engine.readUpTo(ceiling);
+    while (!engine.run(1_000)) {}
+    boolean stops = engine.hasRowsAboveCeiling();
+    engine.readUpTo(Time.FOR_EVER);
+    ceilings.put(i, stops ? Saturating.add(ceiling, 1 + ceiling / 8) : 0);
+    if (stops) {
+      finished.set(i, engine.finished());
+      given.set(i, Optional.empty());
+      resting.set(i, false);
+      busyWithCut.clear(i);
+    }
+    return stops;
   }
 
   void drain() {

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.engine.query.Saturating;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
@@ -141,6 +142,7 @@ public final class ArrangedEngine implements Engine {
   private boolean idle;
 
   private boolean saving;
+  private long ceiling = Time.FOR_EVER;
   private long handedSinceCut;
   private long work;
   private long moves;
@@ -208,6 +210,20 @@ public final class ArrangedEngine implements Engine {
   /** The working memory of the thread that runs it next. */
   public void useBatch(RowBatch own) {
     batch = own;
+  }
+
+  /**
+   * Rows that only a later close would ask for stay in their arrangements. It then comes to rest
+   * with just a part of its cut finished, and must be given the cut again when the ceiling rises.
+   */
+  public void readUpTo(long close) {
+    ceiling = close;
+    inputs.forEach(input -> input.readUpTo(close));
+  }
+
+  /** At rest: whether its ceiling keeps it from rows that are due. */
+  public boolean hasRowsAboveCeiling() {
+    return ceiling != Time.FOR_EVER && inputs.stream().anyMatch(ArrangedInput::hasRowsDue);
   }
 
   /** While this stays equal, every row that a copy may read stays where it is. */
@@ -279,11 +295,11 @@ public final class ArrangedEngine implements Engine {
     if (pending != null && (handedAll || isPartDue())) {
       Cut whole = pending;
       handedSinceCut = 0;
-      if (handedAll) {
+      pending = handedAll ? null : whole;
+      if (handedAll && !hasRowsAboveCeiling()) {
         engine.advance(whole);
-        pending = null;
       } else {
-        partOf(whole).ifPresent(engine::advance);
+        partOf(whole).filter(part -> handedAll || !part.equals(whole)).ifPresent(engine::advance);
       }
     }
     return runEngine(fuel) && handedAll && inputs.stream().noneMatch(ArrangedInput::hasNewRows);
@@ -340,7 +356,7 @@ public final class ArrangedEngine implements Engine {
   private @Nullable ArrangedInput earliestDue() {
     ArrangedInput first = null;
     for (ArrangedInput input : inputs) {
-      if (input.hasRowsDue()
+      if (input.hasRowsDueUnderCeiling()
           && (first == null || input.nextDue().orElseThrow() < first.nextDue().orElseThrow())) {
         first = input;
       }
@@ -358,9 +374,28 @@ public final class ArrangedEngine implements Engine {
     if (nextDue == Time.NEVER) {
       return Optional.empty();
     }
+    
     Cut part = whole.meet(Cut.level(whole.roster(), whole.streams(), nextDue - 1));
-    boolean grows = engine.settled().map(part::includes).orElse(true);
-    return grows && !part.equals(whole) ? Optional.of(part) : Optional.empty();
+    if (!(engine.settled().orElse(null) instanceof Cut settled) || part.includes(settled)) {
+      return Optional.of(part);
+    }
+    return Optional.of(whole.meet(raised(settled, whole)))
+        .filter(cut -> cut.includes(settled));
+  }
+
+  /** No row is left under the settled cut either, so its depots that are ahead may stay there. */
+  private Cut raised(Cut settled, Cut whole) {
+    long level =
+        inputs.stream()
+            .flatMapToLong(input -> input.nextDue().stream().map(due -> Saturating.subtract(due, 1 + input.settledWaitMillis())))
+            .min()
+            .orElseThrow();
+    List<String> depots = whole.roster().names();
+    return new Cut(
+        whole.roster(),
+        whole.streams(),
+        Math.max(level, settled.horizon()),
+        (stream, depot) -> Math.max(level, settled.through(stream, depots.get(depot))));
   }
 
   @Override

@@ -66,6 +66,8 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** The cut under which the engine has forgotten its own state, and drops repeats. */
   private @Nullable Cut settled;
 
+  private long ceiling = Time.FOR_EVER;
+
   ArrangedInput(Schema schema, ArrangedRead read, ArrangedTable table) {
 
     this.read = read;
@@ -127,6 +129,14 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** A cut in which no depot has closed this far asks for nothing that is left. */
   abstract OptionalLong nextDue();
 
+  /**
+   * By how much {@link #nextDue} may be earlier for a cut that also has all the settled closes. A
+   * row whose wait those have met is asked for as soon as its own depot has closed it.
+   */
+  long settledWaitMillis() {
+    return 0;
+  }
+
   /** The earliest close that would give it work. Empty if only new rows could. */
   abstract OptionalLong awaitedClose();
 
@@ -135,6 +145,19 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** Whether the engine needs some of those before it is given the cut. Others are due early. */
   boolean holdsCutBack() {
     return hasRowsDue();
+  }
+
+  /** What only a later close would ask for may be left for now. */
+  final void readUpTo(long close) {
+    ceiling = close;
+  }
+
+  final long ceiling() {
+    return ceiling;
+  }
+
+  boolean hasRowsDueUnderCeiling() {
+    return hasRowsDue() && nextDue().orElseThrow() <= ceiling;
   }
 
   /** Does a little of what is due, and returns how many rows it looked at. */

@@ -229,13 +229,35 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   boolean hasRowsDue() {
+    return hasRowsDueThrough(Time.FOR_EVER);
+  }
+
+  @Override
+  boolean hasRowsDueUnderCeiling() {
+    return hasRowsDueThrough(lastClockUnderCeiling());
+  }
+
+  private long lastClockUnderCeiling() {
+    return ceiling() == Time.FOR_EVER ? Time.FOR_EVER : before(ceiling(), delayMillis() - settledWaitMillis());
+  }
+
+  @Override
+  long settledWaitMillis() {
+    if (delay == null || !(engine.settled().orElse(null) instanceof Cut settled)) {
+      return 0;
+    }
+    long closed = delay.depotColumn().isPresent() ? settled.furthest(delayStream) : settled.through(delayStream, delay.owners());
+    return closed >= nextDue().orElse(Time.FOR_EVER) ? delay.millis() : 0;
+  }
+
+  private boolean hasRowsDueThrough(long limit) {
     if (cursor != null && !cursor.filter().isReady()) {
       return false;
     }
     return (cursor != null
             && dueRows.dueThrough != Time.NEVER
-            && cursor.hasRowsThrough(dueRows.dueThrough))
-        || (eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER));
+            && cursor.hasRowsThrough(Math.min(dueRows.dueThrough, limit)))
+        || (eagerCursor != null && eagerCursor.hasRowsThrough(limit));
   }
 
   @Override
@@ -248,9 +270,11 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   int siftNext(RowBatch batch, Receiver survivors) {
-    boolean eager = eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER);
+    long limit = lastClockUnderCeiling();
+    boolean eager = eagerCursor != null && eagerCursor.hasRowsThrough(limit);
     TriggerCursor next = eager ? eagerCursor : cursor;
-    long through = eager ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
+    long through =
+        eager ? limit : Saturating.add(Math.min(dueRows.dueThrough, limit), lookaheadMillis());
     if (next == null) {
       return 0;
     }

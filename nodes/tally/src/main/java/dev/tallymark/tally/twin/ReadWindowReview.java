@@ -1,0 +1,86 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.exchange.StageCuts;
+import java.util.List;
+
+/**
+ * Finds the base of each program whose {@link ReadWindow} is limited. Such a program waits for its
+ * own later stages, and for depots that are sending their past. It waits for a depot that is silent
+ * or has nothing to send only when there is no room left, since that holds back answers which do
+ * not need that depot (I5).
+ */
+final class ReadWindowReview {
+  /** Listing the depots that are behind visits all of them. */
+  private static final long LISTING_MILLIS = 250;
+
+  private final Evaluations evaluations;
+  private final Frontier frontier;
+  private final Clock clock;
+  private List<String> sendingTheirPast = List.of();
+  private long nextListing = Long.MIN_VALUE;
+
+  ReadWindowReview(Evaluations evaluations, Frontier frontier, Clock clock) {
+    this.evaluations = evaluations;
+    this.frontier = frontier;
+    this.clock = clock;
+  }
+
+  void run(boolean isFull) {
+    for (Evaluation one : evaluations.limitedReaders()) {
+      one.readWindow().follow(baseOf(one, isFull && one.leash().isLarge()), one.weighedBytes());
+      evaluations.followReadWindow(one);
+    }
+  }
+
+  private long baseOf(Evaluation evaluation, boolean waitsForAll) {
+    long program = evaluation.program().id();
+    StageCuts finished = evaluations.finished(program);
+    Cut last = finished.at(evaluation.gauge().lastStage());
+    Cut given = evaluations.inputOf(program).at(1);
+    long lag = Time.FOR_EVER;
+    long awaited = Time.FOR_EVER;
+    for (int stream : evaluation.planned().streams()) {
+      if (last == null || given == null) {
+        lag = Time.NEVER;
+        awaited = waitsForAll || !sendingTheirPast().isEmpty() ? Time.NEVER : awaited;
+      } else {
+        lag = Math.min(lag, lagOf(last, given, stream));
+        awaited =
+            Math.min(awaited, waitsForAll ? last.through(stream) : slowestSender(last, stream));
+      }
+    }
+    boolean waitsForStages = evaluation.readWindow().isWorthWaitingFor(lag, clock.steadyMillis());
+    return waitsForStages ? Math.min(lag, awaited) : awaited;
+  }
+
+  /** The earliest finished close among the depots that have closed further since. */
+  private static long lagOf(Cut finished, Cut given, int stream) {
+    if (finished.through(stream) < given.through(stream)) {
+      return finished.through(stream);
+    }
+    long least = Time.FOR_EVER;
+    for (String depot : given.roster().names()) {
+      long close = finished.through(stream, depot);
+      least = close < least && close < given.through(stream, depot) ? close : least;
+    }
+    return least;
+  }
+
+  private List<String> sendingTheirPast() {
+    if (clock.steadyMillis() >= nextListing) {
+      nextListing = clock.steadyMillis() + LISTING_MILLIS;
+      sendingTheirPast = frontier.depotsSendingTheirPast();
+    }
+    return sendingTheirPast;
+  }
+
+  private long slowestSender(Cut finished, int stream) {
+    return sendingTheirPast().stream()
+        .mapToLong(depot -> finished.through(stream, depot))
+        .min()
+        .orElse(Time.FOR_EVER);
+  }
+}
