@@ -16,6 +16,12 @@ final class DictionaryBuilder {
   /** Numbers get a dictionary if there is at most one distinct value for this many rows. */
   private static final int ROWS_PER_LISTED_NUMBER = 16;
 
+  /** A key takes 36 bits, so its dictionary pays sooner. */
+  private static final int ROWS_PER_LISTED_KEY = 8;
+
+  /** The groups of rarer values take more room than their codes, and few segments have each. */
+  private static final int LEAST_ROWS_PER_INDEXED_VALUE = 2;
+
   /** With fewer values, most groups of rows have each of them. */
   private static final int FEWEST_INDEXED_VALUES = 9;
 
@@ -31,6 +37,7 @@ final class DictionaryBuilder {
   private final LongArrayList spans = new LongArrayList();
   private byte[] texts = {};
   private int textBytes;
+  private boolean isKey;
 
   /** By row. */
   private long[] codes = {};
@@ -43,11 +50,13 @@ final class DictionaryBuilder {
 
   /** Finds the distinct values from one row on, and says whether they are worth a dictionary. */
   boolean list(BufferedSegment rows, int first, int column, ColumnKind kind) {
-    if (kind != ColumnKind.SYMBOL && kind != ColumnKind.NUMBER) {
+    if (kind == ColumnKind.CLOCK || kind == ColumnKind.LINK) {
       return false;
     }
     codes = new long[rows.size() - first];
-    int most = kind == ColumnKind.SYMBOL ? codes.length : codes.length / ROWS_PER_LISTED_NUMBER;
+    isKey = kind == ColumnKind.KEY;
+    int rowsPerValue = isKey ? ROWS_PER_LISTED_KEY : ROWS_PER_LISTED_NUMBER;
+    int most = kind == ColumnKind.SYMBOL ? codes.length : codes.length / rowsPerValue;
     long[] all = rows.words(column);
     for (int i = 0; i < codes.length && words.size() <= most; i++) {
       long word = all[first + i];
@@ -102,7 +111,11 @@ final class DictionaryBuilder {
     }
     PackedLongs.write(block, sortedWords, 0, order.length);
     PackedTexts.write(block, texts, sortedSpans, codesOfTexts.size());
-    writeGroups(block, order.length < FEWEST_INDEXED_VALUES ? 0 : codes.length);
+    boolean isIndexed =
+        !isKey
+            && order.length >= FEWEST_INDEXED_VALUES
+            && order.length <= codes.length / LEAST_ROWS_PER_INDEXED_VALUE;
+    writeGroups(block, isIndexed ? codes.length : 0);
     return codes;
   }
 
