@@ -105,6 +105,14 @@ public final class Kennel {
   /** Queues and the collector need no more in a heap beyond this, so more of that part is used. */
   private static final long LARGE_HEAP_BYTES = 10L << 30;
 
+  /** A node's other needs do not grow with its heap, so the quota counts twice beyond this. */
+  private static final long DOUBLE_QUOTA_FROM_BYTES = 8L << 30;
+
+  private static final int MOST_DOUBLED_PERCENT = 80;
+
+  /** What cannot spill does not grow with the quota, so only its last part is kept for that. */
+  private static final long LAST_PART_BYTES = 2L << 30;
+
   private static final int LARGE_ARRANGEMENT_PERCENT = 20;
   private static final int LARGE_JOINT_PERCENT = 12;
 
@@ -173,12 +181,15 @@ public final class Kennel {
     this.quotas = quotas;
     this.scratch = scratch;
     spilled = new QuotaScratch(scratch, quotas.diskBytes());
-    maxBytes = heapBytes / 100 * quotas.heapPercent();
+    int furtherPercent =
+        Math.clamp(MOST_DOUBLED_PERCENT - quotas.heapPercent(), 0, quotas.heapPercent());
+    long furtherBytes = Math.max(0, heapBytes - DOUBLE_QUOTA_FROM_BYTES) / 100 * furtherPercent;
+    maxBytes = heapBytes / 100 * quotas.heapPercent() + furtherBytes;
     overrunBytes =
         Math.max(
             LEAST_OVERRUN_BYTES,
             Math.min(heapBytes / 100 * OVERRUN_PERCENT, maxBytes / 100 * OVERRUN_PERCENT_OF_QUOTA));
-    maxOverrunBytes = heapBytes / 100 * MAX_OVERRUN_PERCENT;
+    maxOverrunBytes = heapBytes / 100 * MAX_OVERRUN_PERCENT + furtherBytes * 2 / 3;
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
     long allowance = Math.max(LEAST_ALLOWANCE_BYTES, heapBytes / 100 * ALLOWANCE_PERCENT);
     forRules = higher == null ? new SharedAllowance(allowance) : higher.forRules;
@@ -196,7 +207,13 @@ public final class Kennel {
             arrangementBudget,
             () -> jointBytes - bytesWithHigher(),
             higher == null ? null : higher.arrangementMemory);
-    lodging = new Lodging(spilled, maxBytes / 100 * SPILL_PERCENT);
+    lodging = new Lodging(spilled, markAt(SPILL_PERCENT));
+  }
+
+  /** Where this share of the quota's last part is used. */
+  private long markAt(int percent) {
+    long last = Math.min(maxBytes, LAST_PART_BYTES);
+    return maxBytes - last + last / 100 * percent;
   }
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
@@ -254,7 +271,7 @@ public final class Kennel {
 
   /** How much a program should now move to the disk, to leave room for what cannot go there. */
   long bytesToMove() {
-    return Math.min(MOST_MOVED_BYTES, bytesAgainstQuota() - maxBytes / 100 * MOVE_PERCENT);
+    return Math.min(MOST_MOVED_BYTES, bytesAgainstQuota() - markAt(MOVE_PERCENT));
   }
 
   /** State starts to spill earlier by as much as the higher lanes' arrangements have taken. */
@@ -304,7 +321,7 @@ public final class Kennel {
 
   /** Whether it is time to slow the programs down, so that none need be stopped. */
   public boolean isCrowded() {
-    return bytesWithHigher() > maxBytes / 100 * CROWDED_PERCENT
+    return bytesWithHigher() > markAt(CROWDED_PERCENT)
         || lodging.fillsDisk(CROWDED_PERCENT)
         || isFull();
   }
