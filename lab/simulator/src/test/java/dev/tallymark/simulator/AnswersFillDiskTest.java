@@ -3,14 +3,20 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,21 +160,18 @@ class AnswersFillDiskTest {
     scan(12);
     fleet.world.run(30_000);
     var disk = fleet.tally("t0").disk();
-    long[] written = {0};
-    boolean[] hasPaused = {false};
-    disk.observe(
-        batch -> {
-          written[0] += bytesIn(Space.SHARD, batch);
-          if (!hasPaused[0] && written[0] > 49_000_000) {
-            hasPaused[0] = true;
-            disk.setFreeBytes(0); // The checkpoint waits, with the first program written.
-          }
-        });
+    disk.files().setMillis(20_000, 20_000); // The checkpoint waits, with both programs written.
+    fleet.scan("one more", "d000", 37 * HOUR, "arrive");
     fleet.close(39 * HOUR, "d000");
-    fleet.world.runUntil(() -> hasPaused[0], 60_000);
-    assertThat(written[0]).isBetween(49_000_000L, 56_000_000L);
+    BooleanSupplier isWaiting =
+        () -> !disk.files().names().stream().allMatch(disk.files()::isSynced);
+    assertThat(fleet.world.runUntil(isWaiting, 60_000)).isTrue();
+    fleet.settle();
+    assertThat(disk.files().bytes()).isGreaterThan(60_000_000);
     fleet.catalog.apply(new Change.RemoveProgram(large.origin()));
     fleet.settle();
+    assertThat(isWaiting.getAsBoolean()).isTrue();
+    disk.files().setMillis(1, 3);
     disk.setFreeBytes(40 << 20);
     fleet.settle();
     fleet.close(40 * HOUR, "d000");
@@ -189,7 +192,9 @@ class AnswersFillDiskTest {
     long[] written = {0};
     fleet.tally("t0").disk().observe(batch -> written[0] += bytesIn(Space.SHARD, batch));
     fleet.world.run(60_000);
-    assertThat(written[0]).as("what the copy has written").isLessThan(5 << 20);
+    assertThat(written[0] + fleet.tally("t0").disk().files().bytes())
+        .as("what the copy has written")
+        .isLessThan(5 << 20);
     assertThat(fleet.tally("t0").node().isWhole()).isFalse();
 
     fleet.tally("t0").disk().setFreeBytes(3L << 30);
@@ -214,16 +219,15 @@ class AnswersFillDiskTest {
   private long[] watchCheckpoints(String node) {
     long[] largest = {0};
     long[] draft = {0};
-    fleet
-        .tally(node)
-        .disk()
-        .observe(
-            batch -> {
-              draft[0] =
-                  batch.edits().stream().anyMatch(Batch.Delete.class::isInstance) ? 0 : draft[0];
-              draft[0] += bytesIn(Space.SHARD, batch);
-              largest[0] = Math.max(largest[0], draft[0]);
-            });
+    FakeDisk disk = fleet.tally(node).disk();
+    disk.observe(
+        batch -> {
+          draft[0] = batch.edits().stream().anyMatch(Batch.Delete.class::isInstance) ? 0 : draft[0];
+          draft[0] += bytesIn(Space.SHARD, batch);
+          var shard = new LaneShard(Lane.NORMAL, 0);
+          long named = StoredFile.bytesOf(TwinStore.filesOn(disk.durableView(), shard));
+          largest[0] = Math.max(largest[0], draft[0] + named);
+        });
     return largest;
   }
 

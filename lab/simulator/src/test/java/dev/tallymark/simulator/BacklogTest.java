@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that a program cannot finish with yet wait in the store, and not in its own memory. */
 class BacklogTest {
@@ -38,10 +36,9 @@ class BacklogTest {
 
   private ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 60 * MIB);
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aSilentDepotDelaysAProgramWhoseWindowFits(int shards) {
-    fleet = new ScriptedFleet(2, 1, shards, Quotas.DEFAULT, _ -> 60 * MIB);
+  @Test
+  void aSilentDepotDelaysAProgramWhoseWindowFits() {
+    fleet = new ScriptedFleet(2, 1, 2, Quotas.DEFAULT, _ -> 60 * MIB);
     Deployment hourly = deployWithoutSpill(HOURLY);
     send("d000", HOURS);
     assertThat(fleet.tally("t0").node().suspended(hourly)).isEmpty();

@@ -93,10 +93,12 @@ class CopyTest {
   @Test
   void aCopyThatHasTakenLongOutlastsALongerSilence() {
     var fleet = new ScriptedFleet(1, 2, 1);
-    fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
-    for (int batch = 0; batch < 20; batch++) {
-      fleet.scans(IntStream.range(0, 10).mapToObj(_ -> noise(fleet)).toList(), "d000", 1, "arrive");
+    // Each is too small for a file, so the checkpoint's keys take several pieces.
+    for (int program = 0; program < 200; program++) {
+      fleet.catalog.apply(
+          new Change.AddProgram("p" + program, ScriptedFleet.unarrangedMissing(), 0, true));
     }
+    fleet.scan(noise(fleet), "d000", 1, "arrive");
     fleet.world.run(SAVED);
     var firstPulls = new HashSet<Long>();
     var pullsAreLost = new AtomicBoolean();

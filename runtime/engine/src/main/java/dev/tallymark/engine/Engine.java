@@ -97,6 +97,11 @@ public interface Engine {
 
     /** Until it has ended or been abandoned, the engine holds on to rows for it. */
     void abandon();
+
+    /** On how many of the last save's layers, from the oldest on, this one lies. */
+    default int olderLayers() {
+      return 0;
+    }
   }
 
   /** A fact of the stream with that number. Ignored if the stage does not read the stream. */
@@ -145,6 +150,17 @@ public interface Engine {
 
   /** Only when nothing is left to do, and one at a time. */
   Saving beginSave();
+
+  /**
+   * The same, but it may leave out rows that earlier layers have. An engine is restored from the
+   * new layer, followed by {@linkplain Saving#olderLayers those that it lies on}, newest first.
+   *
+   * @param hasLastSave whether the caller has all the layers that the last call led to, or before
+   *     any call those that the engine was restored from
+   */
+  default Saving beginLayer(boolean hasLastSave) {
+    return beginSave();
+  }
 
   /** Writes all state, so that an equal engine can be made. Only when nothing is left to do. */
   default void save(OutputStream out) throws IOException {

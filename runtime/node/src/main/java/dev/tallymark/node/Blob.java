@@ -14,7 +14,6 @@ import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
@@ -40,13 +39,6 @@ public final class Blob {
     void write(OutputStream out) throws IOException;
   }
 
-  /** A section that is written in several goes. */
-  @FunctionalInterface
-  public interface Part {
-    /** Says whether that was the last. */
-    boolean write(OutputStream out) throws IOException;
-  }
-
   @FunctionalInterface
   public interface Reader<T> {
     T read(Iterator<InputStream> sections) throws IOException;
@@ -62,7 +54,6 @@ public final class Blob {
 
   private final Disk disk;
   private final byte[] key;
-  private final LongAdder bytesRead = new LongAdder();
 
   /** The blob owns every key that starts with this one. */
   public Blob(Disk disk, byte[] key) {
@@ -104,11 +95,6 @@ public final class Blob {
             });
   }
 
-  /** All that {@link #read} has fetched so far. */
-  public long bytesRead() {
-    return bytesRead.sum();
-  }
-
   private Optional<Header> header() {
     return Optional.ofNullable(disk.get(key))
         .map(In::new)
@@ -131,7 +117,7 @@ public final class Blob {
             if (bytes == null) {
               throw new In.Malformed("a checkpoint lacks a piece");
             }
-            bytesRead.add(bytes.length);
+
             return new ByteArrayInputStream(bytes);
           }
         });
@@ -146,7 +132,6 @@ public final class Blob {
     private final Optional<Header> old;
     private final Pieces pieces;
     private final List<Integer> ends = new ArrayList<>();
-    private int marked;
 
     private Draft(Optional<Header> old) {
       this.old = old;
@@ -154,46 +139,24 @@ public final class Blob {
     }
 
     public void add(Section section) {
-      addPart(
-          out -> {
-            section.write(out);
-            return true;
-          });
-    }
-
-    /** Says whether the section has ended. If not, the next part goes on with it. */
-    public boolean addPart(Part part) {
       try {
-        if (!part.write(pieces)) {
-          return false;
-        }
+        section.write(pieces);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       pieces.cut();
       ends.add(pieces.count);
-      return true;
     }
 
-    /** All that has been written for it, whether or not it was taken back. */
+    /** All that has been written for it. */
     public long bytes() {
       return pieces.bytes;
     }
 
-    public void mark() {
-      marked = ends.size();
-    }
-
-    /** Takes back all that was added since the {@link #mark}. */
-    public void backToMark() {
-      ends.subList(marked, ends.size()).clear();
-      pieces.backTo(ends.isEmpty() ? 0 : ends.getLast());
-    }
-
     /** Takes back all that was added. The old value stands. */
     public void discard() {
-      marked = 0;
-      backToMark();
+      ends.clear();
+      pieces.discard();
     }
 
     /** A reader gets these sections first, and then those that were added. */
@@ -240,11 +203,11 @@ public final class Blob {
       }
     }
 
-    void backTo(int kept) {
+    void discard() {
       var batch = new Batch();
-      IntStream.range(kept, count).forEach(number -> batch.delete(keyOf(side, number)));
+      IntStream.range(0, count).forEach(number -> batch.delete(keyOf(side, number)));
       disk.write(batch);
-      count = kept;
+      count = 0;
       piece.clear();
     }
 

@@ -13,9 +13,8 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.StoredFile;
+import dev.tallymark.tally.checkpoint.StageLayers;
 import dev.tallymark.tally.copy.TwinStore;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a twin one program at a time, while it goes on working.
+ * Saves a twin in short steps, while it goes on working.
  *
  * <p>What the twin has been given is noted first, each program is saved when it is next at rest,
  * then the rows are written to files and synced, and what the twin has sent is noted last. So no
@@ -70,9 +69,7 @@ final class Checkpoints {
       Runnable pledge,
       long version,
       Blob.Draft draft,
-      Set<Deployment> left,
-      List<Deployment> saved,
-      List<Long> gone) {}
+      ProgramSaves programs) {}
 
   private static final long CHECKPOINT_MILLIS = 10_000;
 
@@ -82,13 +79,14 @@ final class Checkpoints {
   /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
   private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
 
-  /** Thousands of small programs are saved in about so many steps, none much longer than this. */
-  private static final int STEPS = 50;
-
+  /** No step is much longer than this. */
   private static final long STEP_MILLIS = 2;
 
   /** A longer step was held up by a pause or by the disk, which says nothing of the next one. */
   private static final long LONGEST_STEP_MILLIS = 200;
+
+  /** The store writes each piece again later, which counts as work at this rate. */
+  private static final long PIECE_BYTES_PER_MILLI = 64 << 10;
 
   private static final long MOST_UNSYNCED_BYTES = 1 << 20;
   private static final long CATCH_UP_MILLIS = CHECKPOINT_MILLIS;
@@ -109,17 +107,12 @@ final class Checkpoints {
   private final BooleanSupplier isFirstTwin;
   private final Alarm step;
   private @Nullable Saving saving;
-  private @Nullable ProgramSave writing;
 
   /** No program may be saved after these, or its cut could be ahead of them. */
   private @Nullable RowSave rows;
 
   private long spentMillis;
 
-  /** What the programs have put into this checkpoint so far, and what they held then. */
-  private long writtenBytes;
-
-  private long writtenStateBytes;
   private long syncedBytes;
   private boolean unsaved;
 
@@ -166,10 +159,10 @@ final class Checkpoints {
           schemas.learn(SchemaChanges.read(places));
           places.list(StaticTable.Rows::read).forEach(statics::learn);
           var given = new In(places.bytes());
-          long before = blob.bytesRead();
-          List<Long> leftOut = evaluations.restore(sections);
+
+          List<Long> leftOut = evaluations.restore(sections, store.files().folder());
           room.saved(
-              blob.bytesRead() - before,
+              evaluations.all().stream().mapToLong(Evaluation::savedBytes).sum(),
               evaluations.all().stream().mapToLong(Evaluation::ownBytes).sum());
           return new Restored(given, places, leftOut);
         });
@@ -203,6 +196,13 @@ final class Checkpoints {
   /** The files that the twin reads, and those that the checkpoint under way is going to name. */
   Set<StoredFile> filesInUse() {
     var files = new LinkedHashSet<>(evaluations.arrangements().files());
+    evaluations.all().stream()
+        .flatMap(one -> one.lastSave().stream())
+        .flatMap(StageLayers::files)
+        .forEach(files::add);
+    if (saving != null) {
+      saving.programs.files().forEach(files::add);
+    }
     if (rows != null) {
       files.addAll(rows.files());
     }
@@ -227,12 +227,12 @@ final class Checkpoints {
   boolean isHeldUpBy(long program) {
     return saving instanceof Saving current
         && now() - current.since > CHECKPOINT_PATIENCE_MILLIS / 2
-        && evaluations.get(program).filter(one -> current.left.contains(one.program())).isPresent();
+        && current.programs.lacks(program);
   }
 
   /** Whether the program is being written just now. */
   boolean isSaving(long program) {
-    return writing != null && writing.program().id() == program;
+    return saving != null && saving.programs.isWriting(program);
   }
 
   /** The other twin is away, and cannot cover for this one until it has come back and caught up. */
@@ -242,6 +242,9 @@ final class Checkpoints {
 
   void stop() {
     step.stop();
+    if (saving != null) {
+      saving.programs.abandon();
+    }
   }
 
   private void step() {
@@ -257,7 +260,7 @@ final class Checkpoints {
       return;
     }
     if (saving != null) {
-      setAsideGone(saving);
+      saving.programs.setAsideGone();
     }
     if ((saving != null || unsaved) && !hasRoom()) {
       places.makeRoom();
@@ -272,17 +275,17 @@ final class Checkpoints {
       return;
     }
     long start = now();
-    int most = 1 + evaluations.all().size() / STEPS;
-    for (int i = 0; rows == null && i < most && now() - start <= STEP_MILLIS; i++) {
-      saveOne(saving);
+    if (rows == null) {
+      saving.programs.step(start + STEP_MILLIS);
     }
     spentMillis += Math.min(now() - start, LONGEST_STEP_MILLIS);
     syncIfDue(saving.draft);
     boolean impatient =
-        writing == null
+        !saving.programs.isWriting()
             && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
             && !places.mustSaveAll();
-    if (saving.left.stream().allMatch(program -> impatient && evaluations.strains(program.id()))) {
+    if (saving.programs.left().stream()
+        .allMatch(one -> impatient && evaluations.strains(one.program().id()))) {
       saveRowsAndFinish(saving);
     } else {
       rows = null;
@@ -309,7 +312,12 @@ final class Checkpoints {
 
   private void saveRowsAndFinish(Saving current) {
     if (rows == null) {
-      rows = new RowSave(evaluations.arrangements(), store.files().folder(), () -> step.within(0));
+      rows =
+          new RowSave(
+              evaluations.arrangements(),
+              current.programs.files(),
+              store.files().folder(),
+              () -> step.within(0));
     }
     if (rows.isDurable()) {
       finish(current, rows);
@@ -324,11 +332,8 @@ final class Checkpoints {
 
   private void abandon() {
     rows = null;
-    if (writing != null) {
-      writing.abandon(evaluations);
-      writing = null;
-    }
     if (saving != null) {
+      saving.programs.abandon();
       saving.draft.discard();
       evaluations.arrangements().abandonCheckpoint();
       saving = null;
@@ -337,11 +342,9 @@ final class Checkpoints {
   }
 
   private boolean hasRoom() {
-    return room.admitsCheckpoint(
-        saving == null
-            ? evaluations.all()
-            : saving.left.stream().flatMap(one -> evaluations.get(one.id()).stream()).toList(),
-        writing == null ? 0 : writing.bytesWritten());
+    return saving == null
+        ? room.admitsCheckpoint(evaluations.all(), 0)
+        : room.admitsCheckpoint(saving.programs.left(), saving.programs.bytesWritten());
   }
 
   private Saving begin() {
@@ -350,61 +353,27 @@ final class Checkpoints {
     evaluations.arrangements().beginCheckpoint();
     unsaved = false;
     spentMillis = 0;
-    writtenBytes = 0;
-    writtenStateBytes = 0;
+
     syncedBytes = 0;
     mustEnd = mustBegin;
     mustBegin = false;
-    List<Deployment> programs = evaluations.all().stream().map(Evaluation::program).toList();
+    Blob.Draft draft = blob.draft();
     return new Saving(
         now(),
         given.toBytes(),
         places.pledge(),
         evaluations.version(),
-        blob.draft(),
-        new LinkedHashSet<>(programs),
-        new ArrayList<>(),
-        new ArrayList<>());
-  }
-
-  /** A program that has gone cannot be saved, so it must not run again from this checkpoint. */
-  private void setAsideGone(Saving saving) {
-    if (writing != null && evaluations.get(writing.program().id()).isEmpty()) {
-      writing.abandon(evaluations);
-      writing = null;
-    }
-    for (Iterator<Deployment> left = saving.left.iterator(); left.hasNext(); ) {
-      long program = left.next().id();
-      if (evaluations.get(program).isEmpty()) {
-        saving.gone.add(program);
-        left.remove();
-      }
-    }
-  }
-
-  private void saveOne(Saving saving) {
-    if (writing == null) {
-      writing =
-          saving.left.stream()
-              .flatMap(program -> evaluations.atRest(program.id()).stream())
-              .findFirst()
-              .map(evaluation -> new ProgramSave(evaluation, saving.draft))
-              .orElse(null);
-    }
-    if (writing != null && writing.step()) {
-      saving.left.remove(writing.program());
-      saving.saved.add(writing.program());
-      writtenBytes += writing.bytesWritten();
-      writtenStateBytes += writing.stateBytes();
-      writing = null;
-    }
+        draft,
+        new ProgramSaves(evaluations, store.files().folder(), draft, host.clock()));
   }
 
   private void finish(Saving saving, RowSave rows) {
+    ProgramSaves saves = saving.programs;
+    List<Deployment> left = saves.left().stream().map(Evaluation::program).toList();
     var all = new Out();
     schemas.changes().write(all);
     List<StaticTable.Rows> tables =
-        Stream.concat(saving.saved.stream(), saving.left.stream())
+        Stream.concat(saves.saved().stream(), left.stream())
             .flatMap(program -> program.startPoint().scope().allTables().stream())
             .distinct()
             .map(statics::later)
@@ -413,19 +382,19 @@ final class Checkpoints {
     all.bytes(saving.given);
     places.writeSent(all);
     byte[] programs =
-        evaluations.describe(
-            saving.version, saving.saved, List.copyOf(saving.left), saving.gone, rows.manifests());
+        evaluations.describe(saving.version, saves.saved(), left, saves.gone(), rows.manifests());
     if (evaluations.hasPackedAnswers()) {
       saving.draft.add(evaluations::writePackedAnswers);
     }
     saving.draft.commit(
         List.of(out -> out.write(all.toBytes()), out -> out.write(programs)),
         store.naming(rows.files()));
-    room.saved(writtenBytes, writtenStateBytes);
+    spentMillis += saving.draft.bytes() / PIECE_BYTES_PER_MILLI;
+    room.saved(saves.savedBytes(), saves.savedStateBytes());
     places.committed(
-        Stream.concat(saving.left.stream().map(Deployment::id), saving.gone.stream()).toList());
+        Stream.concat(left.stream().map(Deployment::id), saves.gone().stream()).toList());
     // One that is left out will be given everything again, so then no fact may expire (I8).
-    host.disk().sync(saving.left.isEmpty() ? saving.pledge : () -> {});
+    host.disk().sync(left.isEmpty() ? saving.pledge : () -> {});
   }
 
   /**

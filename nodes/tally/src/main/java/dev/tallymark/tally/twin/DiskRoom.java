@@ -29,16 +29,16 @@ public final class DiskRoom {
   /** The store frees what was deleted only when it compacts, so a shortage may pass by itself. */
   private static final long PATIENCE_MILLIS = 60_000;
 
-  /** The store compresses a checkpoint. If it saves less than this, a later step finds out. */
-  private static final int COMPRESSION = 2;
+  /** About this part of what is saved already may be written again by one checkpoint. */
+  private static final int REWRITTEN_PART = 8;
 
   private final Scratch disk;
   private final Clock clock;
   private final Evaluations evaluations;
   private final Lane lane;
 
-  /** What the last large checkpoint wrote for each byte of state. */
-  private double savedPerByte = 1;
+  /** What the last large checkpoint took for each byte of state. */
+  private double savedPerByte = 0.5;
 
   private long lacksRoomSince = Long.MAX_VALUE;
   private boolean isNearlyFull;
@@ -77,8 +77,11 @@ public final class DiskRoom {
    */
   boolean admitsCheckpoint(Collection<Evaluation> unsaved, long written) {
     // A program that is larger than expected is taken to have a good part still to come.
-    long needed = Math.max(savedSizeOf(unsaved) - written, written / 4) / COMPRESSION;
+    long needed = Math.max(roomToSave(unsaved) - written, written / 4);
     long room = roomBytes(disk, lane);
+    // Any one program must fit whole, though for that short while it may take from the reserve.
+    needed =
+        Math.max(needed, largestOf(unsaved) - written - Math.max(0, disk.freeDiskBytes() - room));
     if (needed <= room) {
       lacksRoomSince = Long.MAX_VALUE;
       return true;
@@ -87,7 +90,7 @@ public final class DiskRoom {
     if (clock.steadyMillis() - lacksRoomSince >= PATIENCE_MILLIS) {
       suspendLargest(
           unsaved,
-          one -> savedSizeOf(List.of(one)) / COMPRESSION,
+          this::savedSizeOf,
           needed - room,
           "its saved state would fill the disk of a tally node");
     }
@@ -107,7 +110,11 @@ public final class DiskRoom {
    * To be called now and then, but not while a checkpoint takes up the room that is meant for it.
    */
   void lookAtState() {
-    isNearlyFull = savedSizeOf(evaluations.all()) / COMPRESSION * 3 / 2 > roomBytes(disk, lane);
+    // A program that keeps growing is written whole from time to time.
+
+    isNearlyFull =
+        Math.max(largestOf(evaluations.all()), roomToSave(evaluations.all())) * 3 / 2
+            > roomBytes(disk, lane);
   }
 
   long roomBytes() {
@@ -168,11 +175,19 @@ public final class DiskRoom {
     }
   }
 
-  private long savedSizeOf(Collection<Evaluation> some) {
-    return (long) (stateOf(some) * savedPerByte);
+  /** Mostly only what is new is written. If it is more, a later step finds out. */
+  private long roomToSave(Collection<Evaluation> some) {
+    return some.stream()
+        .mapToLong(
+            one -> Math.max(savedSizeOf(one) - one.savedBytes(), savedSizeOf(one) / REWRITTEN_PART))
+        .sum();
   }
 
-  private static long stateOf(Collection<Evaluation> some) {
-    return some.stream().mapToLong(Evaluation::weighedBytes).sum();
+  private long largestOf(Collection<Evaluation> some) {
+    return some.stream().mapToLong(this::savedSizeOf).max().orElse(0);
+  }
+
+  private long savedSizeOf(Evaluation one) {
+    return (long) (one.weighedBytes() * savedPerByte);
   }
 }

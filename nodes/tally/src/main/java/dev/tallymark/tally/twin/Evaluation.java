@@ -18,13 +18,12 @@ import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.arrange.InputOwner;
+import dev.tallymark.tally.checkpoint.StageLayers;
 import dev.tallymark.tally.exchange.StageCuts;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -79,6 +78,12 @@ final class Evaluation implements InputOwner {
 
   private boolean finishedMore = true;
 
+  /** By stage. Empty before the first save, and from the start of each until it has ended. */
+  private List<StageLayers> lastSave = List.of();
+
+  private long savedBytes;
+  private boolean hasWorkedSinceSave = true;
+
   private record SavedStage(Engine.Restoring engine, Consumer<Engine> add) {}
 
   /**
@@ -90,7 +95,7 @@ final class Evaluation implements InputOwner {
       Leash leash,
       TickLimit ticks,
       Outlet outlet,
-      Iterator<InputStream> saved,
+      List<StageLayers.Section> saved,
       Arrangements arrangements,
       ExtractRouter extracts,
       Keeper keeper)
@@ -102,7 +107,8 @@ final class Evaluation implements InputOwner {
     this.leash = leash;
     gauge = Gauge.of(planned);
     packedAnswers = new PackedAnswers(leash.pages());
-    boolean restoring = saved.hasNext();
+    boolean restoring = !saved.isEmpty();
+    endSave(saved.stream().map(StageLayers.Section::layers).toList());
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
       TickYield passed = ticks.yieldOf(stage);
@@ -129,7 +135,9 @@ final class Evaluation implements InputOwner {
       if (restoring) {
         unread.add(
             new SavedStage(
-                Engines.beginRestore(socket.setup(), sink, leash.pages(), saved.next()), add));
+                Engines.beginRestore(
+                    socket.setup(), sink, leash.pages(), saved.get(stage - 1).contents()),
+                add));
       } else {
         leash.create(socket.setup(), sink).ifPresent(add);
       }
@@ -227,6 +235,7 @@ final class Evaluation implements InputOwner {
 
   @Override
   public boolean poll(ArrangedEngine engine, long fuel) {
+    hasWorkedSinceSave = true;
     boolean idle =
         leash.charge(engine, () -> !engine.poll(fuel))
             && (isHeldBack() || !engine.hasRowsAboveCeiling());
@@ -300,6 +309,7 @@ final class Evaluation implements InputOwner {
   /** Works for a while, and says whether it has come to rest with these cuts finished. */
   @SuppressWarnings("ReferenceEquality") // A new cut is a new object.
   boolean work(StageCuts cuts, int worker, BooleanSupplier mustYield) {
+    hasWorkedSinceSave = true;
     boolean done = true;
     for (var entry : stages.entrySet()) {
       TallyStage stage = entry.getValue();
@@ -441,8 +451,29 @@ final class Evaluation implements InputOwner {
     return requireNonNull(stages.get(stage)).engine();
   }
 
-  List<Engine.Saving> beginSave() {
-    return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
+  List<StageLayers> lastSave() {
+    return lastSave;
+  }
+
+  /** What its last complete save takes on the disk. */
+  long savedBytes() {
+    return savedBytes;
+  }
+
+  /** At rest: whether its engines hold just what {@link #lastSave} has. */
+  boolean isAsLastSaved() {
+    return !hasWorkedSinceSave && !lastSave.isEmpty();
+  }
+
+  /** No later layer can lie on its last save, unless the one that begins now is completed. */
+  void beginSave() {
+    lastSave = List.of();
+    hasWorkedSinceSave = false;
+  }
+
+  void endSave(List<StageLayers> saved) {
+    lastSave = saved;
+    savedBytes = saved.stream().mapToLong(StageLayers::bytes).sum();
   }
 
   private long queuedBytes() {

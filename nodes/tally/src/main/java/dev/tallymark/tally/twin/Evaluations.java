@@ -15,10 +15,12 @@ import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
+import dev.tallymark.tally.checkpoint.StageLayers;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -31,7 +33,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -211,7 +212,7 @@ final class Evaluations {
     for (Deployment program : added) {
       if (!running.containsKey(program.id()) && !suspended.containsKey(program.id())) {
         try {
-          start(program, Collections.emptyIterator());
+          start(program, List.of());
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
@@ -539,7 +540,7 @@ final class Evaluations {
   }
 
   /** Returns the programs that were left out, and start afresh. */
-  List<Long> restore(Iterator<InputStream> sections) throws IOException {
+  List<Long> restore(Iterator<InputStream> sections, FileStore folder) throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
     List<Deployment> saved = in.list(Deployment::read);
@@ -547,7 +548,11 @@ final class Evaluations {
     List<Deployment> leftOut = in.list(Deployment::read);
     arrangements.restore(new In(in.bytes()));
     for (Deployment program : saved) {
-      start(program, sections);
+      var own = new ArrayList<StageLayers.Section>();
+      for (int left = shardStagesOf(program); left > 0; left--) {
+        own.add(StageLayers.read(sections.next(), folder));
+      }
+      start(program, own);
     }
     var restored = List.copyOf(running.values());
     List<List<Engine>> engines =
@@ -556,7 +561,7 @@ final class Evaluations {
       restored.get(i).resume(engines.get(i));
     }
     for (Deployment program : leftOut) {
-      start(program, Collections.emptyIterator());
+      start(program, List.of());
     }
     if (sections.hasNext()) {
       restorePackedAnswers(sections.next());
@@ -564,20 +569,21 @@ final class Evaluations {
     return leftOut.stream().map(Deployment::id).toList();
   }
 
-  private void start(Deployment program, Iterator<InputStream> saved) throws IOException {
+  /** The sections of a plan that cannot run are passed over, so that others keep their state. */
+  private int shardStagesOf(Deployment program) throws IOException {
+    Planned planned = plans.apply(program);
+    return planned.unusable().orElse(null) instanceof Planned.Unusable unusable
+        ? unusable
+            .shardStages()
+            .orElseThrow(
+                () -> new IOException("this build cannot read the plan of " + program.name()))
+        : planned.plan().stages().size() - 1;
+  }
+
+  private void start(Deployment program, List<StageLayers.Section> saved) throws IOException {
     long id = program.id();
     if (plans.apply(program).unusable().orElse(null) instanceof Planned.Unusable unusable) {
-      if (saved.hasNext()) {
-        // Its sections are passed over, so that the other programs keep their state.
-        int sections =
-            unusable
-                .shardStages()
-                .orElseThrow(
-                    () -> new IOException("this build cannot read the plan of " + program.name()));
-        for (int i = 0; i < sections; i++) {
-          saved.next();
-        }
-      }
+
       suspended.put(id, new Suspended(id, unusable.reason()));
       return;
     }

@@ -5,9 +5,13 @@ import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.arrange.Arrangements;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A twin's rows on their way into a checkpoint. The twin goes on while their files are synced. */
+/**
+ * A twin's rows on their way into a checkpoint. The twin goes on while their files are synced, with
+ * those of its programs.
+ */
 final class RowSave {
   private final byte[] manifests;
   private final List<StoredFile> files;
@@ -15,9 +19,13 @@ final class RowSave {
   /** Null until the sync has ended. */
   private @Nullable List<StoredFile> missing;
 
-  RowSave(Arrangements arrangements, FileStore folder, Runnable whenSynced) {
+  RowSave(
+      Arrangements arrangements,
+      Stream<StoredFile> ofPrograms,
+      FileStore folder,
+      Runnable whenSynced) {
     manifests = arrangements.save();
-    files = arrangements.files();
+    files = Stream.concat(arrangements.files().stream(), ofPrograms).toList();
     if (files.isEmpty()) {
       missing = List.of();
     } else {

@@ -99,8 +99,20 @@ class ArrangementsTest {
 
   @Test
   void programsThatLeaveRowsInTheStore() {
-    for (List<String> shapes : List.of(Variants.SILENCES, Variants.JOINS, Variants.LOCAL_JOINS, Variants.LOCAL_COUNTS, Variants.COUNTS, Variants.LINEAGES, Variants.KEYED)) {
-      trials(15, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::runUnderCeilings);
+    for (List<String> shapes :
+        List.of(
+            Variants.SILENCES,
+            Variants.JOINS,
+            Variants.LOCAL_JOINS,
+            Variants.LOCAL_COUNTS,
+            Variants.COUNTS,
+            Variants.LINEAGES,
+            Variants.KEYED)) {
+      trials(
+          15,
+          random -> written(shapes, random),
+          LocalWork.ON_SHARDS,
+          SharedTwinTrial::runUnderCeilings);
     }
   }
 

@@ -74,9 +74,7 @@ final class SharedTwinTrial {
 
   private record Checkpoint(Saving programs, byte[] arrangements) {}
 
-  
-
-private final RandomGenerator random;
+  private final RandomGenerator random;
   private final Schema schema;
   private final DepotLogs logs;
   private final ArrangementLimits limits;
@@ -101,7 +99,7 @@ private final RandomGenerator random;
   private boolean shared;
   private boolean forgot;
   private boolean refutesEarly;
- private boolean hasCeilings;
+  private boolean hasCeilings;
 
   SharedTwinTrial(Case subject, List<String> programs, int shards, RandomGenerator random) {
     this(subject, programs, new Layout.Fleet(shards), random);
@@ -258,8 +256,10 @@ private final RandomGenerator random;
               extracts.add(planned, stage, engine, owner);
               return engine;
             });
-    if (hasCeilings) { chain.readUnderCeilings(); }
-running.put(planned.id(), new Running(planned, chain, positions.clone(), positions.clone()));
+    if (hasCeilings) {
+      chain.readUnderCeilings();
+    }
+    running.put(planned.id(), new Running(planned, chain, positions.clone(), positions.clone()));
   }
 
   private void addOrRemove() {

@@ -1,17 +1,15 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.engine.query.Saturating;
-import dev.tallymark.seal.Time;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,7 +17,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +42,8 @@ final class StageChain implements InputOwner {
   private final BitSet busyWithCut = new BitSet();
   private Optional<Cut> depots = Optional.empty();
 
-private boolean hasCeilings;
-private final Map<Integer, Long> ceilings = new HashMap<>();
+  private boolean hasCeilings;
+  private final Map<Integer, Long> ceilings = new HashMap<>();
 
   /** {@code saved} is empty for a new one. */
   StageChain(Planned planned, Set<String> answers, List<byte[]> saved, Engineer engineer) {

@@ -1,6 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import dev.tallymark.engine.query.Saturating;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
@@ -13,6 +12,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -374,20 +375,22 @@ public final class ArrangedEngine implements Engine {
     if (nextDue == Time.NEVER) {
       return Optional.empty();
     }
-    
+
     Cut part = whole.meet(Cut.level(whole.roster(), whole.streams(), nextDue - 1));
     if (!(engine.settled().orElse(null) instanceof Cut settled) || part.includes(settled)) {
       return Optional.of(part);
     }
-    return Optional.of(whole.meet(raised(settled, whole)))
-        .filter(cut -> cut.includes(settled));
+    return Optional.of(whole.meet(raised(settled, whole))).filter(cut -> cut.includes(settled));
   }
 
   /** No row is left under the settled cut either, so its depots that are ahead may stay there. */
   private Cut raised(Cut settled, Cut whole) {
     long level =
         inputs.stream()
-            .flatMapToLong(input -> input.nextDue().stream().map(due -> Saturating.subtract(due, 1 + input.settledWaitMillis())))
+            .flatMapToLong(
+                input ->
+                    input.nextDue().stream()
+                        .map(due -> Saturating.subtract(due, 1 + input.settledWaitMillis())))
             .min()
             .orElseThrow();
     List<String> depots = whole.roster().names();
@@ -481,10 +484,19 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public Saving beginSave() {
+    return save(engine::beginSave);
+  }
+
+  @Override
+  public Saving beginLayer(boolean hasLastSave) {
+    return save(() -> engine.beginLayer(hasLastSave));
+  }
+
+  private Saving save(Supplier<Saving> begin) {
     Invariant.check(pending == null, "an arranged engine is saved at rest");
     engine.countUndefined(undefinedInInputs() - undefinedPassedOn);
     undefinedPassedOn = undefinedInInputs();
-    Saving begun = engine.beginSave();
+    Saving begun = begin.get();
     saving = true;
     return new Saving() {
       @Override
@@ -497,6 +509,11 @@ public final class ArrangedEngine implements Engine {
       public void abandon() {
         saving = false;
         begun.abandon();
+      }
+
+      @Override
+      public int olderLayers() {
+        return begun.olderLayers();
       }
     };
   }

@@ -238,7 +238,9 @@ final class SiftedInput extends ArrangedInput {
   }
 
   private long lastClockUnderCeiling() {
-    return ceiling() == Time.FOR_EVER ? Time.FOR_EVER : before(ceiling(), delayMillis() - settledWaitMillis());
+    return ceiling() == Time.FOR_EVER
+        ? Time.FOR_EVER
+        : before(ceiling(), delayMillis() - settledWaitMillis());
   }
 
   @Override
@@ -246,7 +248,10 @@ final class SiftedInput extends ArrangedInput {
     if (delay == null || !(engine.settled().orElse(null) instanceof Cut settled)) {
       return 0;
     }
-    long closed = delay.depotColumn().isPresent() ? settled.furthest(delayStream) : settled.through(delayStream, delay.owners());
+    long closed =
+        delay.depotColumn().isPresent()
+            ? settled.furthest(delayStream)
+            : settled.through(delayStream, delay.owners());
     return closed >= nextDue().orElse(Time.FOR_EVER) ? delay.millis() : 0;
   }
 

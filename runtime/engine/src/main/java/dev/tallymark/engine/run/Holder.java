@@ -1,5 +1,6 @@
 package dev.tallymark.engine.run;
 
+import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.seal.Need;
@@ -10,6 +11,11 @@ interface Holder {
   Store store();
 
   @Nullable Waiting waiting();
+
+  /** The rows that still have a number, but are not to be saved. */
+  default Bits cancelled() {
+    return waiting() instanceof Waiting rows ? rows.cancelled() : new Bits();
+  }
 
   default long unpagedBytes() {
     return store().unpagedBytes() + (waiting() instanceof Waiting rows ? rows.unpagedBytes() : 0);

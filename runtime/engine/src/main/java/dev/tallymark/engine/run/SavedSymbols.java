@@ -1,13 +1,13 @@
 package dev.tallymark.engine.run;
 
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -35,10 +35,10 @@ final class SavedSymbols {
       this.texts = texts;
     }
 
-    byte[] encode(Store store, int row) {
-      for (int column = 0; column < store.types().size(); column++) {
-        long word = store.rows().get(row, column);
-        if (store.types().get(column) != Type.SYMBOL) {
+    byte[] encode(List<Type> types, long[] tuple) {
+      for (int column = 0; column < tuple.length; column++) {
+        long word = tuple[column];
+        if (types.get(column) != Type.SYMBOL) {
           Values.writeNumber(out, word);
         } else if (symbols.listedLength(word) > LONGEST_IN_PLACE) {
           Values.writeNumber(out, numberOf(word));

@@ -27,6 +27,7 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -74,6 +75,7 @@ public final class StageEngine implements Engine {
   private final Cuts cuts;
   private final CutOrder order;
   private final Codec codec;
+  private final SnapshotLayers layers;
   private final long since;
   private final boolean stateless;
   private final @Nullable Port[] streams;
@@ -119,6 +121,7 @@ public final class StageEngine implements Engine {
     cuts = circuit.cuts;
     order = new CutOrder(setup.stage());
     codec = new Codec(machine.symbols());
+    layers = new SnapshotLayers(circuit.changing);
     since = setup.since();
     stateless = setup.stage().stateless();
     streams = new Port[setup.schema().streams().size()];
@@ -151,7 +154,8 @@ public final class StageEngine implements Engine {
             ? new Setup(setup.schema(), setup.stage(), Map.of(), setup.since(), setup.inPlace())
             : setup;
     var engine =
-        new StageEngine(loaded, sink, new Machine(pages), true, Snapshot.readHasPseudonyms(in));
+        new StageEngine(
+            loaded, sink, new Machine(pages), true, SnapshotReader.readHasPseudonyms(in));
     return () -> {
       engine.restoreFixed(in, hasFixed);
       engine.restore(in);
@@ -501,19 +505,27 @@ public final class StageEngine implements Engine {
 
   @Override
   public Saving beginSave() {
+    return snapshot(null);
+  }
+
+  @Override
+  public Saving beginLayer(boolean hasLastSave) {
+    boolean isLayered = !savesFixed && layers.areWorthwhile();
+    if (!isLayered || !hasLastSave) {
+      layers.clear();
+    }
+    return snapshot(isLayered ? layers.addNewest() : null);
+  }
+
+  private Saving snapshot(SnapshotLayers.@Nullable Base base) {
     Invariant.check(inbox.isEmpty() && circuit.agenda.isIdle(), "an engine is saved at rest");
     var header = new Out().natural(machine.undefined());
     tickers.forEach(ticker -> header.signed(ticker.next()));
-    for (Cut cut : new Cut[] {finished, cuts.deciding, cuts.chain, rival}) {
-      header.flag(cut != null);
-      if (cut != null) {
-        cut.write(header);
-      }
-    }
-    var changing = new Snapshot(header, circuit.changing, codec, pseudonymized != null);
+    SavedCuts.write(Arrays.asList(finished, cuts.deciding, cuts.chain, rival), header);
+    var changing = new Snapshot(header, circuit.changing, codec, pseudonymized != null, base);
     return savesFixed
         ? new FixedFirstSaving(
-            new Snapshot(new Out(), circuit.fixed, codec, pseudonymized != null), changing)
+            new Snapshot(new Out(), circuit.fixed, codec, pseudonymized != null, null), changing)
         : changing;
   }
 
@@ -522,8 +534,8 @@ public final class StageEngine implements Engine {
     // They came to an end before, or there would be no checkpoint.
     machine.refuel(Long.MAX_VALUE / 2);
     if (areSaved) {
-      Snapshot.read(saved, circuit.fixed, codec);
-      if (Snapshot.readHasPseudonyms(saved) != (pseudonymized != null)) {
+      SnapshotReader.read(saved, circuit.fixed, codec, new SnapshotLayers(circuit.fixed));
+      if (SnapshotReader.readHasPseudonyms(saved) != (pseudonymized != null)) {
         throw new IOException("the saved engine is damaged");
       }
       fixedAreComputed = true;
@@ -539,25 +551,22 @@ public final class StageEngine implements Engine {
   private void restore(InputStream saved) throws IOException {
     List<Waiting> putOff = circuit.waitsOnSavedRelations();
     putOff.forEach(Waiting::putOffWatching);
-    In header = Snapshot.read(saved, circuit.changing, codec);
+    In header = SnapshotReader.read(saved, circuit.changing, codec, layers);
     circuit.finishDecidedTier();
     circuit.agenda.drain(circuit.timelessTasks);
     putOff.forEach(Waiting::watchPutOffRows);
     machine.setUndefined(header.natural());
     tickers.forEach(ticker -> ticker.resumeAt(header.signed()));
-    finished = readCut(header);
-    Cut deciding = readCut(header);
-    cuts.chain = readCut(header);
-    rival = readCut(header);
+    var savedCuts = new SavedCuts(header);
+    finished = savedCuts.next();
+    Cut deciding = savedCuts.next();
+    cuts.chain = savedCuts.next();
+    rival = savedCuts.next();
     if (deciding != null) {
       // Each row now watches its first wait; this moves it on to one that is not met.
       decideUnder(deciding);
       circuit.agenda.drain(Integer.MAX_VALUE);
     }
-  }
-
-  private static @Nullable Cut readCut(In in) {
-    return in.flag() ? Cut.read(in) : null;
   }
 
   @Override

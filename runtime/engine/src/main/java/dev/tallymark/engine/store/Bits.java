@@ -1,5 +1,7 @@
 package dev.tallymark.engine.store;
 
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.util.Arrays;
 
 /** A growing set of small numbers. Unlike {@link java.util.BitSet}, it clears in constant time. */
@@ -53,7 +55,45 @@ public final class Bits {
     return -1;
   }
 
-  Bits minus(Bits other) {
+  public long count() {
+    return Arrays.stream(words).map(Long::bitCount).sum();
+  }
+
+  public void addAll(Bits other) {
+    words = words.length < other.words.length ? Arrays.copyOf(words, other.words.length) : words;
+    for (int word = 0; word < other.words.length; word++) {
+      words[word] |= other.words[word];
+    }
+  }
+
+  public void retainAll(Bits other) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] &= word < other.words.length ? other.words[word] : 0;
+    }
+  }
+
+  /** As runs of equal words. */
+  public void write(Out out) {
+    out.natural(words.length);
+    for (int word = 0, end; word < words.length; word = end) {
+      for (end = word + 1; end < words.length && words[end] == words[word]; ) {
+        end++;
+      }
+      out.natural(end - word).fixed(words[word]);
+    }
+  }
+
+  public static Bits read(In in) {
+    var bits = new Bits();
+    bits.words = new long[Math.max(1, in.index())];
+    for (int word = 0, end; word < bits.words.length; word = end) {
+      end = word + in.index();
+      Arrays.fill(bits.words, word, end, in.fixed());
+    }
+    return bits;
+  }
+
+  public Bits minus(Bits other) {
     var rest = new Bits();
     rest.words = words.clone();
     for (int word = 0; word < Math.min(words.length, other.words.length); word++) {

@@ -148,6 +148,15 @@ public final class Rows {
     return row;
   }
 
+  /** Like {@link #allocate}, for a row that has its number already. */
+  int allocate(int row) {
+    Invariant.check(NONE < row && row < MOST && !live.has(row), "a saved row has its own number");
+    end = Math.max(end, row + 1);
+    live.set(row);
+    size++;
+    return row;
+  }
+
   public void free(int row) {
     live.clear(row);
     size--;
@@ -180,7 +189,7 @@ public final class Rows {
   }
 
   /** A copy of the set of rows in use, but for some. */
-  Bits allBut(Bits some) {
+  public Bits allBut(Bits some) {
     return live.minus(some);
   }
 

@@ -27,11 +27,13 @@ public final class Store {
   private final Rows rows;
   private final Origins origins;
   private final Bits hidden = new Bits();
+  private final Bits unchanged = new Bits();
   private final long[] scratch;
 
   // The first one tells repeats.
   private Index[] indexes = new Index[0];
   private boolean probed;
+  private int savedNumber = NONE;
   private @Nullable Still still;
   private @Nullable Symbols marking;
 
@@ -105,7 +107,8 @@ public final class Store {
 
   /** The first half of {@link #add}: a row that may yet turn out to be a repeat. */
   public int append(long[] tuple, long stamp, Need need) {
-    int row = rows.allocate();
+    int row = savedNumber == NONE ? rows.allocate() : rows.allocate(savedNumber);
+    savedNumber = NONE;
     rows.write(row, tuple, arity);
     if (indexes.length > 0) {
       hidden.set(row);
@@ -187,7 +190,25 @@ public final class Store {
     }
   }
 
+  /** Whoever saves rows adds them to this set. They leave it when they change or go. */
+  public Bits unchanged() {
+    return unchanged;
+  }
+
+  /** The next row that is added was saved under this number, and gets it again. */
+  public void expectSavedRow(int row) {
+    savedNumber = row;
+    unchanged.set(row);
+  }
+
+  private void noteChange(int row) {
+    if (unchanged.has(row)) {
+      unchanged.clear(row);
+    }
+  }
+
   public void release(int row) {
+    noteChange(row);
     if (still == null || !still.keeps(row)) {
       origins.forget(row);
       rows.free(row);
@@ -221,6 +242,7 @@ public final class Store {
     if (still != null) {
       still.handOver(row);
     }
+    noteChange(row);
     long latest = Math.max(stamp, stamp(row));
     rows.set(row, column, value);
     origins.set(row, latest, need(row).and(need));
@@ -229,6 +251,7 @@ public final class Store {
   /** For a store whose rows have no needs. */
   public void clear() {
     rows.clear();
+    unchanged.retainAll(new Bits());
     for (Index index : indexes) {
       index.clear();
     }

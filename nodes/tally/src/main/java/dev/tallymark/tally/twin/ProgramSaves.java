@@ -1,0 +1,158 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Blob;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.storage.FileStore;
+import dev.tallymark.storage.StoredFile;
+import dev.tallymark.storage.Workers;
+import dev.tallymark.tally.checkpoint.StageLayers;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The programs of one checkpoint. Each is saved when it is next at rest, on any worker. */
+final class ProgramSaves {
+  /** Thousands of small programs are saved in at least so many steps. */
+  private static final int STEPS = 50;
+
+  private final Evaluations evaluations;
+  private final FileStore folder;
+  private final Blob.Draft draft;
+  private final Clock clock;
+  private final Map<Long, Evaluation> left = new LinkedHashMap<>();
+  private final Map<Long, ProgramSave> writing = new LinkedHashMap<>();
+  private final List<Deployment> saved = new ArrayList<>();
+  private final List<Long> gone = new ArrayList<>();
+  private final List<StoredFile> files = new ArrayList<>();
+  private long savedBytes;
+  private long savedStateBytes;
+
+  /** Takes the programs that run now. Their sections are added to the draft. */
+  ProgramSaves(Evaluations evaluations, FileStore folder, Blob.Draft draft, Clock clock) {
+    this.evaluations = evaluations;
+    this.folder = folder;
+    this.draft = draft;
+    this.clock = clock;
+    evaluations.all().forEach(one -> left.put(one.program().id(), one));
+  }
+
+  /** Those that have yet to be saved, as of the last {@link #setAsideGone}. */
+  Collection<Evaluation> left() {
+    return left.values();
+  }
+
+  boolean lacks(long program) {
+    return left.containsKey(program);
+  }
+
+  /** In the order of their sections. */
+  List<Deployment> saved() {
+    return saved;
+  }
+
+  List<Long> gone() {
+    return gone;
+  }
+
+  /** What the saved programs take on the disk, in old layers and new. */
+  long savedBytes() {
+    return savedBytes;
+  }
+
+  /** What they held in memory. */
+  long savedStateBytes() {
+    return savedStateBytes;
+  }
+
+  /** With those of the programs that are saved in part. */
+  Stream<StoredFile> files() {
+    return Stream.concat(
+        files.stream(), writing.values().stream().flatMap(ProgramSave::filesInUse));
+  }
+
+  boolean isWriting() {
+    return !writing.isEmpty();
+  }
+
+  boolean isWriting(long program) {
+    return writing.containsKey(program);
+  }
+
+  /** Of the programs that are saved in part. */
+  long bytesWritten() {
+    return writing.values().stream().mapToLong(ProgramSave::bytesWritten).sum();
+  }
+
+  /** A program that has gone cannot be saved, so it must not run again from this checkpoint. */
+  void setAsideGone() {
+    for (long program : left.keySet().stream().filter(id -> !isRunning(id)).toList()) {
+      gone.add(program);
+      left.remove(program);
+      if (writing.remove(program) instanceof ProgramSave begun) {
+        begun.abandon(false);
+      }
+    }
+  }
+
+  /** Saves some more, and starts nothing new after this time. */
+  void step(long untilMillis) {
+    Workers workers = evaluations.arrangements().workers();
+    Stream<Evaluation> begun = left.values().stream().filter(one -> isWriting(one.program().id()));
+    Stream<Evaluation> resting =
+        left.keySet().stream()
+            .filter(program -> !isWriting(program))
+            .flatMap(program -> evaluations.atRest(program).stream())
+            .limit(writing.size() < workers.count() ? 1 + evaluations.all().size() / STEPS : 0);
+    List<Evaluation> chosen = Stream.concat(begun, resting).toList();
+    List<Optional<ProgramSave>> saves =
+        workers.map(
+            chosen,
+            1,
+            (one, _) ->
+                one.equals(chosen.getFirst()) || clock.steadyMillis() <= untilMillis
+                    ? Optional.of(saveSome(one))
+                    : Optional.empty());
+    saves.stream().flatMap(Optional::stream).forEach(this::file);
+  }
+
+  void abandon() {
+    writing.forEach((program, save) -> save.abandon(isRunning(program)));
+    writing.clear();
+  }
+
+  /** On a worker. */
+  private ProgramSave saveSome(Evaluation evaluation) {
+    ProgramSave save =
+        writing.get(evaluation.program().id()) instanceof ProgramSave begun
+            ? begun
+            : new ProgramSave(evaluation, folder);
+    save.step();
+    return save;
+  }
+
+  private void file(ProgramSave save) {
+    long program = save.program().id();
+    if (!save.hasEnded()) {
+      writing.put(program, save);
+      return;
+    }
+    writing.remove(program);
+    left.remove(program);
+    saved.add(save.program());
+    savedStateBytes += save.stateBytes();
+    for (StageLayers stage : save.written()) {
+      draft.add(stage::write);
+      stage.files().forEach(files::add);
+      savedBytes += stage.bytes();
+    }
+  }
+
+  private boolean isRunning(long program) {
+    return evaluations.get(program).isPresent();
+  }
+}
