@@ -189,6 +189,21 @@ class UnionOfFiltersTest {
   }
 
   @Test
+  void aProgramThatLacksOnlyOlderRowsEndsOnTheArrangementThatWasThere() {
+    String everyScan = LAST.replace(", %1$s", "");
+    deploy("young", everyScan, 40 * HOUR);
+    long first = rowsSent().findFirst().orElseThrow().arrangement();
+    Deployment older = deploy("older", everyScan.replace("100h", "1h"), 0);
+    sent.clear();
+
+    fleet.scan("new", "d000", 90 * HOUR, "a");
+    closeAll();
+
+    assertThat(rowsSent().map(Item.Rows::arrangement)).containsExactly(first);
+    assertThat(fleet.answers("t0", older)).hasSize(HOURS + 1);
+  }
+
+  @Test
   void aRestartedTwinStillKnowsWhichRowsAUnionLacks() {
     Deployment before = ofStatus("a");
     ofStatus("b");

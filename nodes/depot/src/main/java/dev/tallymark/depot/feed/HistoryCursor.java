@@ -133,6 +133,11 @@ final class HistoryCursor {
     return readThrough;
   }
 
+  /** Whether the job has results for it. */
+  boolean wants(HistoryJob job) {
+    return wanted.intersects(served.computeIfAbsent(job.subscriptions, subscriptions::servedBy));
+  }
+
   /** What the pass wants of the segment, and no job has or will have. */
   List<Subscription> lacking(HistorySpool.Segment segment) {
     return listed(shareOut(segment, new ArrayList<>()));
@@ -288,7 +293,8 @@ final class HistoryCursor {
 
   /** The segments that follow are sized by what this one turned out to hold. */
   private void leave(Stop stop) {
-    stop.segment.pins--;
+    stop.shares.forEach(share -> share.job.takers++);
+    spool.leave(stop.segment);
     for (Share share : stop.shares) {
       if (share.job.isFinished()) {
         long entries = share.job.to() - share.job.from;

@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  * every shard.
  */
 final class HistoryJob extends HistoryWorkers.Job {
-  /** What a job should give, before compression. It ends early at twice that. */
-  static final long USUAL_OUTPUT_BYTES = Math.min(2 << 20, Runtime.getRuntime().maxMemory() / 512);
+  /**
+   * What a job should give, before compression. It ends early at twice that. More would not fit
+   * where a depot's collector keeps young objects, and would swell its heap.
+   */
+  static final long USUAL_OUTPUT_BYTES =
+      Math.min(512 << 10, Runtime.getRuntime().maxMemory() / 512);
 
   /** A twin keeps the depots in step by their closes, so a piece this large ends at the next. */
   private static final int FACTS_A_PIECE = 4_096;
@@ -38,6 +42,10 @@ final class HistoryJob extends HistoryWorkers.Job {
 
   final long from;
   final SubscriptionList subscriptions;
+
+  /** How many passes have taken its results. For the lane's thread. */
+  int takers;
+
   private final HistoryScanner.Pool pool;
   private final BiConsumer<HistoryJob, byte[]> done;
   private final List<HistoryPiece> pieces = new ArrayList<>();

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
@@ -39,6 +41,8 @@ final class HistorySpool {
   /** So much of the room may hold what every pass has left behind, for a twin that starts late. */
   private static final int PASSED_PERCENT = 25;
 
+  private static final int SPARE_PART = 32;
+
   /** A pass is near if it is at most this many times as far behind as a pass reads ahead. */
   private static final int NEAR_LOOKAHEADS = 2;
 
@@ -67,9 +71,6 @@ final class HistorySpool {
 
     /** Whether no pass has come to it since the last sweep. */
     private boolean isIdle;
-
-    private long heapBytes;
-    private long diskBytes;
 
     private Segment(long from, long to) {
       this.from = from;
@@ -155,6 +156,23 @@ final class HistorySpool {
     return job;
   }
 
+  /** A pass is done with a segment. What every twin has had need not go to the disk. */
+  void leave(Segment segment) {
+    segment.pins--;
+    if (segment.pins > 0 || fits(SPILL_BYTES / 2)) {
+      return;
+    }
+    for (HistoryJob job : List.copyOf(segment.results.keySet())) {
+      if (job.takers >= works.unclaimed().twins()
+          && cursors.stream().noneMatch(one -> one.planned() < segment.to && one.wants(job))) {
+        forget(segment, job);
+      }
+    }
+    if (segment.jobs.isEmpty()) {
+      drop(segment);
+    }
+  }
+
   /** Workers keep an index for each list, so an equal one is used again. */
   private SubscriptionList listOf(List<Subscription> wanted) {
     var bySelector = new LinkedHashMap<Selector, Subscription>();
@@ -176,13 +194,7 @@ final class HistorySpool {
     segment.results.put(job, spooled);
     factsRead += job.facts();
     segment.to = Math.min(segment.to, job.to());
-    long onHeap =
-        BYTES_A_JOB
-            + spooled.heapBytes()
-            + job.pieces().stream().mapToLong(HistoryPiece::heapBytes).sum();
-    segment.heapBytes += onHeap;
-    heapBytes += onHeap;
-    segment.diskBytes += spooled.diskBytes();
+    heapBytes += heapBytesOf(job, spooled);
     diskBytes += spooled.diskBytes();
     trim();
   }
@@ -190,7 +202,17 @@ final class HistorySpool {
   /** Drops first what no pass will come to, and then what the passes will come to last. */
   private void trim() {
     long room = room();
-    if (fits(room / 100 * PASSED_PERCENT)) {
+    long hindmost = hindmost();
+    var passed = segments.firstEntry();
+    while (!fits(room / 100 * PASSED_PERCENT)
+        && passed != null
+        && passed.getValue().to <= hindmost) {
+      if (passed.getValue().pins == 0) {
+        drop(passed.getValue());
+      }
+      passed = segments.higherEntry(passed.getKey());
+    }
+    if (fits(room)) {
       return;
     }
     var places = new TreeSet<Long>();
@@ -204,7 +226,8 @@ final class HistorySpool {
             .sorted(byDistance.reversed())
             .toList();
     for (Segment segment : furthestFirst) {
-      if (fits(places.lower(segment.to) == null ? room / 100 * PASSED_PERCENT : room)) {
+      // With some to spare, or every job would have them all sorted.
+      if (fits(room - room / SPARE_PART)) {
         return;
       }
       drop(segment);
@@ -213,7 +236,7 @@ final class HistorySpool {
 
   /** Programs may come so often that some pass is always open, so it goes by segment. */
   private void sweep() {
-    long hindmost = cursors.stream().mapToLong(HistoryCursor::planned).min().orElse(Long.MAX_VALUE);
+    long hindmost = hindmost();
     for (Segment segment : List.copyOf(segments.values())) {
       if (segment.isIdle && segment.pins == 0 && segment.to <= hindmost) {
         drop(segment);
@@ -236,6 +259,10 @@ final class HistorySpool {
     }
   }
 
+  private long hindmost() {
+    return cursors.stream().mapToLong(HistoryCursor::planned).min().orElse(Long.MAX_VALUE);
+  }
+
   private long room() {
     return Math.max(MIN_BYTES, BYTES_A_STORED_FACT * storedFacts());
   }
@@ -251,8 +278,20 @@ final class HistorySpool {
   private void drop(Segment segment) {
     segments.remove(segment.from);
     segment.jobs.forEach(HistoryJob::cancel);
-    segment.results.values().forEach(SpooledBytes::free);
-    heapBytes -= segment.heapBytes;
-    diskBytes -= segment.diskBytes;
+    List.copyOf(segment.results.keySet()).forEach(job -> forget(segment, job));
+  }
+
+  private void forget(Segment segment, HistoryJob finished) {
+    SpooledBytes spooled = requireNonNull(segment.results.remove(finished));
+    segment.jobs.remove(finished);
+    heapBytes -= heapBytesOf(finished, spooled);
+    diskBytes -= spooled.diskBytes();
+    spooled.free();
+  }
+
+  private static long heapBytesOf(HistoryJob job, SpooledBytes spooled) {
+    return BYTES_A_JOB
+        + spooled.heapBytes()
+        + job.pieces().stream().mapToLong(HistoryPiece::heapBytes).sum();
   }
 }

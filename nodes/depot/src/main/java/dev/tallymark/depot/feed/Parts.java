@@ -358,6 +358,7 @@ final class Parts {
     running.put(program.id(), program);
     fuel.spendOnBytes(program.weighGuards());
     starts++;
+    works.filters().putOffForDeploys();
     roll = null;
     if (ready) {
       // Flows can then place all newcomers in one turn, and tell their twins of them in one seal.

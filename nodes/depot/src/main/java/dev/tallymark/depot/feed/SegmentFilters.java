@@ -40,12 +40,16 @@ final class SegmentFilters {
   private static final int MIN_ENTRIES = 64;
 
   private static final long IDLE_MILLIS = 200;
+  private static final long BURST_GAP_MILLIS = 8_000;
 
   /** A millisecond of building, and then a rest, since the machine may have other depots. */
   private static final long WORK_A_TURN = 10_000;
 
   private static final long REST_MILLIS = 4;
   private static final long WORK_A_FACT = 3;
+
+  /** It stops building after so many filters in a row that would have spared the reader nothing. */
+  private static final int MOST_USELESS_FILTERS = 4;
 
   /** The entries from {@code from} up to, but not including, {@code to}. */
   private record Segment(long from, long to, BloomFilter filter) {}
@@ -61,6 +65,8 @@ final class SegmentFilters {
   // The entries that readers have lacked filters for.
   private long requestedFrom;
   private long requestedTo;
+  private List<Guard.Alternative> requestedFor = List.of();
+  private int uselessFilters;
 
   private long busyUntil = Long.MIN_VALUE;
   private @Nullable Builder builder;
@@ -83,7 +89,12 @@ final class SegmentFilters {
 
   /** The lane has other work, so no filter is built for a while. */
   void putOff() {
-    busyUntil = clock.steadyMillis() + IDLE_MILLIS;
+    busyUntil = Math.max(busyUntil, clock.steadyMillis() + IDLE_MILLIS);
+  }
+
+  /** The next program of a burst may have the twins keep all rows, and need no filters. */
+  void putOffForDeploys() {
+    busyUntil = clock.steadyMillis() + BURST_GAP_MILLIS;
   }
 
   void stop() {
@@ -100,6 +111,14 @@ final class SegmentFilters {
     private Search(List<Guard.Alternative> wanted) {
       this.wanted = wanted;
       readUntil = wanted.stream().allMatch(SegmentFilters.this::isFiltered) ? 0 : Long.MAX_VALUE;
+      if (readUntil > 0 && requestedFor.stream().allMatch(this::readsAllOf)) {
+        requestedTo = 0; // The next such readers will probably find their rows at the twins.
+      }
+    }
+
+    private boolean readsAllOf(Guard.Alternative other) {
+      return wanted.stream()
+          .anyMatch(one -> one.stream() == other.stream() && one.conditions().isEmpty());
     }
 
     /**
@@ -115,7 +134,7 @@ final class SegmentFilters {
         Segment segment = firstEndingAfter(at, fuel);
         if (segment == null || segment.from > at) {
           readUntil = segment == null ? end : Math.min(end, segment.from);
-          request(at, readUntil);
+          request(at, readUntil, wanted);
         } else if (wanted.stream().noneMatch(one -> mayPass(one, segment.filter))) {
           at = Math.min(segment.to, end);
         } else {
@@ -155,7 +174,9 @@ final class SegmentFilters {
     return new Segment(in.natural(), in.natural(), new BloomFilter(in.bytes()));
   }
 
-  private void request(long from, long to) {
+  private void request(long from, long to, List<Guard.Alternative> wanted) {
+    requestedFor = wanted;
+    uselessFilters = 0;
     requestedFrom = requestedFrom < requestedTo ? Math.min(requestedFrom, from) : from;
     requestedTo = Math.max(requestedTo, to);
     building.within(IDLE_MILLIS);
@@ -175,8 +196,11 @@ final class SegmentFilters {
       if (builder == null) {
         beginSegment(fuel);
       } else if (builder.proceed(fuel)) {
-        builder.store();
+        BloomFilter built = builder.store();
         builder = null;
+        boolean isUseless = requestedFor.stream().anyMatch(one -> mayPass(one, built));
+        uselessFilters = isUseless ? uselessFilters + 1 : 0;
+        requestedTo = uselessFilters < MOST_USELESS_FILTERS ? requestedTo : 0;
       }
     }
     if (builder != null || requestedFrom < requestedTo) {
@@ -226,9 +250,11 @@ final class SegmentFilters {
       return false;
     }
 
-    void store() {
-      var value = new Out().natural(from).natural(position).bytes(BloomFilter.of(keys).bits());
+    BloomFilter store() {
+      BloomFilter filter = BloomFilter.of(keys);
+      var value = new Out().natural(from).natural(position).bytes(filter.bits());
       disk.write(new Batch().put(SegmentKeys.endingAt(position), value.toBytes()));
+      return filter;
     }
 
     private boolean addRows(int stream, FactBatch rows, Fuel fuel) {

@@ -55,7 +55,7 @@ final class SharedBlock {
   byte[] compressed(Fuel fuel) {
     if (!compressed) {
       fuel.spendOnBytes(length);
-      bytes = Squeeze.pack(bytes);
+      bytes = Squeeze.packOnce(bytes);
       compressed = true;
     }
     return bytes;

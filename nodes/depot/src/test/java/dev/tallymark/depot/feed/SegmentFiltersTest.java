@@ -104,6 +104,15 @@ class SegmentFiltersTest {
   }
 
   @Test
+  void fewAreBuiltForAReaderWhoseValueIsEverywhere() {
+    stops(guard(STATUS, "ok"), 0, 10_000);
+
+    world.run(10_000);
+
+    assertThat(log.reads).isLessThan(ENTRIES * 3 / 4);
+  }
+
+  @Test
   void nothingIsBuiltWhileTheLaneIsBusy() {
     assertThat(stops(guard(PARCEL, "none"), 0, 10_000)).hasSize(ENTRIES);
     for (int turn = 0; turn < 100; turn++) {

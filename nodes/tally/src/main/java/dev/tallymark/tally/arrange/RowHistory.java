@@ -56,6 +56,9 @@ public final class RowHistory {
   }
 
   private boolean isOnItsWay(SharedArrangement next, SharedArrangement elder, long nowMillis) {
+    if (elder.supply.isAside && next.hasCaughtUpWith(elder)) {
+      return true; // Its readers move as soon as they are left to rest.
+    }
     return (next.supply.phase == Supply.Phase.GATHERING
             || nowMillis < next.movedMillis + STALL_MILLIS)
         && entriesLeft(next.id) / LONGEST_DETOUR <= entriesLeft(elder.id);

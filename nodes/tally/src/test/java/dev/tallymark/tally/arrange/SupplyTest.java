@@ -6,6 +6,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.engine.arrange.RowScan;
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
@@ -54,7 +55,8 @@ class SupplyTest {
       """;
 
   private final World world = new World(1);
-  private final Host host = world.start("twin", made -> made).node();
+  private final Machine<Host> machine = world.start("twin", made -> made);
+  private final Host host = machine.node();
   private final Arrangements arrangements = newArrangements();
 
   private final RowIntake intake = arrangements.intake();
@@ -172,6 +174,20 @@ class SupplyTest {
     assertThat(ordered())
         .extracting(wanted -> wanted.spec().columns())
         .containsExactly(List.of(0, 2, 3), List.of(0, 2));
+  }
+
+  @Test
+  void aNewColumnGetsNoCopyOfTheOthersIfTheDiskHasNoRoomForOne() throws IOException {
+    add(", x: v", 24, PRESENT);
+    send(List.of("a", PRESENT, 1L), List.of("b", PRESENT, 2L));
+    arrangements.all().forEach(SharedArrangement::flush);
+    machine.disk().files().setCapacity(2 * machine.disk().files().bytes());
+
+    add(", y: v", 24, PRESENT);
+
+    assertThat(ordered())
+        .extracting(wanted -> wanted.spec().columns())
+        .containsExactly(List.of(0, 2, 3), List.of(0, 2, 4));
   }
 
   @Test

@@ -35,13 +35,15 @@ final class ShortBlocks {
       return true;
     }
     int allCodes = 0;
-    for (int first = 0, at = 1; first < length; first += 4) {
-      int group = 0;
-      for (int i = first; i < first + 4; i++) {
-        int code = i < length ? CODES[value[from + i] & 0xFF] : 0;
-        allCodes |= code;
-        group = group << CODE_BITS | code;
-      }
+    byte[] codes = CODES;
+    for (int next = from, end = from + length, at = 1; next < end; next += 4) {
+      // A letter outside the alphabet has the code -1, which leaves the group negative.
+      int group =
+          codes[value[next] & 0xFF] << 3 * CODE_BITS
+              | (next + 1 < end ? codes[value[next + 1] & 0xFF] << 2 * CODE_BITS : 0)
+              | (next + 2 < end ? codes[value[next + 2] & 0xFF] << CODE_BITS : 0)
+              | (next + 3 < end ? codes[value[next + 3] & 0xFF] : 0);
+      allCodes |= group;
       block[at++] = (byte) (group >>> 16);
       block[at++] = (byte) (group >>> 8);
       block[at++] = (byte) group;

@@ -81,6 +81,11 @@ public final class Squeeze {
     return body;
   }
 
+  /** The same, for items that no other flow will want packed. */
+  public static byte[] packOnce(byte[] items) {
+    return items.length < WORTHWHILE_BYTES ? plain(items) : compress(items);
+  }
+
   /** From a node's own disk, so of any length. */
   public static byte[] unpackStored(byte[] body) {
     return unpackOne(body, Integer.MAX_VALUE);
