@@ -1,6 +1,7 @@
 """What programs mean at a few times, by `tallymark eval` of a trusted build. Results are kept, since they outlast the build under test."""
 
 import csv
+import functools
 import hashlib
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -60,6 +61,7 @@ class Reference:
         script = '. "$0/bin/jdk.sh"; exec "$JAVA_HOME/bin/java" -XX:+UseSerialGC -Xmx1500m -cp "$0/tools/cli/target/tallymark.jar" "$@"'
         subprocess.run(["bash", "-c", script, self.build, HERE / "Evaluations.java", jobs], check=True, stderr=subprocess.DEVNULL)
 
+    @functools.cache
     def rows(self, *question) -> set[tuple] | None:
         """None if the program is refused."""
         folder = self.root / digest(question)

@@ -177,3 +177,10 @@ def as_module(name: str, source: str) -> tuple[str, str]:
         variables = ", ".join(f"c{i}" for i in range(columns.count(":")))
         program += f".decl {output}({columns})\n.output {output}\n{output}({variables}) :- {name}.{output}({variables}).\n"
     return re.sub(r"^\.output \w+\n", "", source, flags=re.M), program
+
+
+def narrowed(source: str, output: str, column: int, value: str) -> str:
+    """The same rules, which give only the rows of that output with this symbol. That can make a question a look-up."""
+    columns = re.findall(rf"\.decl [\w, ]*\b{output}\b[\w, ]*\(([^)]*)\)", source)[0]
+    arguments = ", ".join(f'"{value}"' if i == column else f"c{i}" for i in range(columns.count(":")))
+    return re.sub(r"^\.output \w+\n", "", source, flags=re.M) + f".decl sought({columns})\n.output sought\nsought({arguments}) :- {output}({arguments}).\n"

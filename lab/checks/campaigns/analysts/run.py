@@ -33,6 +33,7 @@ from verdicts import END, MARKS, NEVER, Program, Record, faults_of, questions_of
 
 SHAPES = HERE.parents[2] / "bench/src/main/resources/dev/tallymark/bench/programs"
 BURST_HOUR = 40
+CALM_SECONDS = 15  # for questions about all the facts
 LANES = ["normal"] * 8 + ["critical", "background"]
 
 
@@ -57,10 +58,12 @@ class Run:
         self.facts = traffic(options.programs_seed, options.facts, 0.06 if options.late else 0)
         hidden = [fact for fact in self.facts if fact.stream == "scan" and fact.hour == 70][:options.perturb]
         self.reference = Reference(Path(options.reference).resolve(), Path(options.cache), [fact for fact in self.facts if fact not in hidden])
-        self.waiting = self.affordable_programs()
+        self.known = self.affordable_programs()
+        self.waiting = self.known[:options.most_deployed]
         self.programs: list[Program] = []
         self.problems: list[str] = []
         self.count: collections.Counter = collections.Counter()
+        self.closed = NEVER
         self.hour, self.fed, self.over, self.upgraded = 0, False, False, not options.upgrade_from
 
     def affordable_programs(self) -> list[Program]:
@@ -103,6 +106,7 @@ class Run:
                 began, due = time.time(), [fact for fact in self.facts if fact.hour == self.hour]
                 list(pool.map(send, random.sample(DEPOTS, len(DEPOTS))))
                 self.hour += 1
+                self.closed = close_of(self.hour)
                 time.sleep(max(0, began + pause - time.time()))
 
     def follow(self, program: Program) -> None:
@@ -129,7 +133,10 @@ class Run:
             module, text = rules.as_module("m_" + program.name, text)
             reply = self.admin("PUT", f"/v1/modules/m_{program.name}", module)
             self.count[f"module {reply.status}"] += 1
-        return text + (f".late scan {program.lateness // 1000}s\n" if program.lateness != self.options.late * HOUR else "")
+        return text + self.late_line(program)
+
+    def late_line(self, program: Program) -> str:
+        return f".late scan {program.lateness // 1000}s\n" if program.lateness != self.options.late * HOUR else ""
 
     def deploy(self, program: Program) -> None:
         recent = [mark for mark in MARKS if mark <= close_of(self.hour + 12)]
@@ -147,15 +154,30 @@ class Run:
         elif "expired_through" not in reply.json and codes[:1] != ["uncounted-wildcard"]:
             self.problems.append(f"{program.name} was refused with {query}: {reply}")
 
-    def ask(self, like: Program) -> None:
-        question = Program(f"{like.name}-asked-{self.hour}", like.source, like.lateness, like.start, like.text, ended=True)
-        through = max(mark for mark in MARKS if mark <= close_of(self.hour))
-        reply = self.fleet.ask(random.choice(self.fleet.tallies), "POST", f"/v1/ask?start={like.start}&through={through}", like.text, timeout=40)
+    def ask(self, like: Program, sought: tuple[str, int, str] | None = None) -> None:
+        marks = [mark for mark in [*MARKS, END] if mark <= self.closed]
+        start, through = sorted(random.sample(marks, 2)) if random.random() < 0.5 else marks[-2:]
+        text = rules.narrowed(like.source + self.late_line(like), *sought) if sought else like.text
+        question = Program(f"{like.name}-asked-{self.hour}", like.source, like.lateness, start, text, sought, ended=True, history=[f"{start} to {through}"])
+        reply = self.fleet.ask(random.choice(self.fleet.tallies), "POST", f"/v1/ask?start={start}&through={through}", text, timeout=5 if sought else 30)
         lines = [json.loads(line) for line in reply.body.splitlines() if line] if reply.status == 200 else []
-        if lines and lines[-1].get("done"):
-            question.records["caller"] = Record({row_of(line): NEVER for line in lines if "row" in line}, through)
+        is_done = bool(lines and lines[-1].get("done"))
+        self.count[f"ask {'done' if is_done else reply.status}"] += 1
+        if is_done:
+            rows = [row_of(line | dict(relation=sought[0]) if sought else line) for line in lines if "row" in line]
+            question.records["caller"] = Record(dict.fromkeys(rows, NEVER), through, [row for row, times in collections.Counter(rows).items() if times > 1])
             self.programs.append(question)
-            self.count["questions"] += 1
+        elif reply.status not in (0, 200, 429, 503) and "expired_through" not in reply.json:
+            self.problems.append(f"{question.name} for {sought} was refused: {reply}")
+
+    def call_centre(self) -> None:
+        """Asks about single parcels: mostly one that is in some answer, and otherwise any."""
+        while not until(lambda: self.over, 0.1, 0.1):
+            like = random.choice(self.known)
+            row = random.choice(list(self.reference.rows(like.source, like.lateness, END)))
+            for column, value in enumerate(row[1:]):
+                if len(value) == 16 and value[0].isupper():
+                    self.ask(like, (row[0], column, random.choice([value, value, random.choice(self.facts).values[0]])))
 
     def analysts(self) -> None:
         while not until(lambda: self.fed, 0.5):
@@ -184,7 +206,9 @@ class Run:
         draw, fleet = random.Random(self.options.seed + 1), self.fleet
         while self.options.faults and not until(lambda: self.fed, draw.uniform(3, 9)):
             act, tally, site = draw.choice(self.options.faults.split(",")), [draw.choice(fleet.tallies)], fleet.site(draw.choice(DEPOTS))
-            nodes = dict(tallies=fleet.tallies, site=site, member=[draw.choice(site)], pause=draw.choice([tally, site])).get(act, tally)
+            member = [draw.choice(site)]
+            targets = dict(tallies=fleet.tallies, site=site, member=member, pause=draw.choice([tally, site]), damage=draw.choice([tally, tally, member]))
+            nodes = targets.get(act, tally)
             if act in ("wipe", "member", "damage") and not until(lambda: not fleet.sick(whole=True), 20, 1):
                 continue
             say(act, *nodes, "in hour", self.hour)
@@ -207,7 +231,7 @@ class Run:
                 until(lambda: self.fed or not fleet.sick(), draw.choice([0, 20, 20]), 1)
 
     def damage(self, data: Path, draw: random.Random) -> None:
-        files = [file for file in sorted(data.rglob("*.rows")) if file.stat().st_size]
+        files = [file for file in sorted([*data.rglob("*.rows"), *data.rglob("*symbols*")]) if file.is_file() and file.stat().st_size]
         for file in draw.sample(files, min(len(files), draw.choice([1, 3, 20]))):
             content = bytearray(file.read_bytes())
             at = draw.randrange(len(content))
@@ -250,6 +274,8 @@ class Run:
             say("upgraded, with", self.admin("GET", "/v1/retention").json)
             threads.append(self.in_background(self.operators))
         threads.append(self.in_background(self.analysts))
+        for _ in range(options.callers):
+            self.in_background(self.call_centre)
         try:
             self.feed(HOURS, options.seconds)
             self.fed = True
@@ -257,6 +283,7 @@ class Run:
                 thread.join(90)
             for depot in DEPOTS:
                 self.at_depot(depot, "/v1/close", dict(through=END))
+            self.closed = END
         except RuntimeError as error:
             self.problems.append(str(error))
         say("the facts are in")
@@ -273,6 +300,7 @@ class Run:
             if not behind or time.time() > deadline or fleet.dead():
                 break
             time.sleep(1)
+        time.sleep(0 if self.options.retain else CALM_SECONDS)
         self.fed = self.over = True
         self.problems += [f"{node} has ended: {fleet.grep(node, 'HALTING', 'OutOfMemory', width=1500)}" for node in fleet.dead()]
         self.problems += [f"{node} exited by itself with {code}" for node, code in fleet.exits()]
@@ -317,7 +345,8 @@ class Run:
                 self.look_up(program)
             for who, kind, rows in faults_of(program, self.reference.rows, self.count):
                 self.problems.append(f"{program.name}, {who}: {len(rows)} {kind}, as {rows[:2]}; {program.history}")
-                (self.fleet.root / f"{program.name}.{who}.{kind}").write_text(f"{program.source}{program.lateness} {program.history}\n{harness.lines(rows)}")
+                story = f"{program.source}{program.sought} {program.lateness} {program.history}\n"
+                (self.fleet.root / f"{program.name}.{who}.{kind}").write_text(story + harness.lines(rows))
 
 
 def parse_options() -> argparse.Namespace:
@@ -337,6 +366,8 @@ def parse_options() -> argparse.Namespace:
         ("only", "", "the names of the only programs to run"),
         ("facts", 20_000, "how many facts"),
         ("most-answers", 3_000, "programs with more are left out"),
+        ("most-deployed", 1_000, "the others are only asked, about single parcels"),
+        ("callers", 2, "how many people ask so at once"),
         ("early-percent", draw.choice([0, 5, 20]), "the programs that come before any fact"),
         ("late", 0, "the hours by which the schema lets scans be late"),
         ("modules", 0.0, "the share of programs whose rules are put in a module"),

@@ -27,6 +27,7 @@ class Program:
     lateness: int = 0
     start: int = NEVER
     text: str = ""  # as it is deployed
+    sought: tuple[str, int, str] | None = None  # the only output, column and value that a question asks for
     ended: bool = False
     may_lack: bool = False
     history: list[str] = field(default_factory=list)
@@ -40,6 +41,9 @@ def questions_of(program: Program) -> list[tuple[str, int, int]]:
 def faults_of(program: Program, final: Callable, count: Counter) -> Iterator[tuple[str, str, list[tuple]]]:
     """With a lateness, a row that would be final at T is final somewhere from T to that much later."""
     rows = {through: final(source, lateness, through) for source, lateness, through in set(questions_of(program))}
+    if program.sought:
+        output, column, value = program.sought
+        rows = {through: {row for row in found if row[0] == output and row[1 + column] == value} for through, found in rows.items()}
     owed = {mark: rows[mark - program.lateness] - rows[program.start] for mark in [*MARKS, END]}
     for who, record in program.records.items():
         seen, passed = dict(record.seen), [mark for mark in owed if mark <= record.through and not program.may_lack]
