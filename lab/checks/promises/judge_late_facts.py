@@ -70,7 +70,7 @@ class LateFactJudge(Judge):
             for row, (stamp, through) in self.true_answers(deploy, lateness).items():
                 true[row].append((stamp, {} if through is None else {"weighed": through, **({"weighed_late": through + lateness} if lateness else {})}))
         latest = {row: max(stamp for stamp, _ in ways) for row, ways in true.items()}
-        owed = sorted((row for row, ways in true.items() if all(stamp > start for stamp, _ in ways)), key=latest.get, reverse=True)
+        owed = sorted((row for row, ways in true.items() if sum(stamp > start for stamp, _ in ways) == len(latenesses)), key=latest.get, reverse=True)
         have, furthest = set(), -inf
         for read in reads:
             where = (self.at(read), deploy["name"], "with", [deploy["lateness"], *changes], deploy["query"], "at", read["node"])
