@@ -34,11 +34,12 @@ class InvariantsTest {
 
   @Test
   void aDepotThatHasNotHeardOfAProgramDoesNotSealItEmpty() {
-    deployUnheard(example("missing"));
-    deployUnheard(ScriptedFleet.unarrangedMissing());
+    // The first reads only stored rows, which a depot sends without the catalog.
+    deployUnheard(example("missing"), List.of(List.of("lost", "d000", 1L)));
+    deployUnheard(ScriptedFleet.unarrangedMissing(), List.of());
   }
 
-  private static void deployUnheard(String source) {
+  private static void deployUnheard(String source, List<List<Object>> answersMeanwhile) {
     var fleet = new ScriptedFleet(2, 2, 1);
     site("d001").forEach(node -> fleet.catalog.setCutOff(node, true));
     Deployment missing = fleet.deploy("missing", source);
@@ -46,7 +47,7 @@ class InvariantsTest {
     fleet.scan("lost", "d000", 1, "arrive");
     fleet.scan("found", "d001", 2, "delivered");
     fleet.close(30 * HOUR, "d000", "d001");
-    assertThat(fleet.answers("t0", missing)).isEmpty();
+    assertThat(fleet.answers("t0", missing)).isEqualTo(answersMeanwhile);
 
     site("d001").forEach(node -> fleet.catalog.setCutOff(node, false));
     assertThat(fleet.answers("t0", missing)).containsExactly(List.of("lost", "d000", 1L));

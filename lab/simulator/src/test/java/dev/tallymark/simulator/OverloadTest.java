@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 class OverloadTest {
   private static final String SCENE = "simulator/OverloadTest$Scene#catchUp";
   private static final String HEAVY = "simulator/OverloadTest$Scene#oneHeavyProgram";
+  private static final String STORED = "simulator/OverloadTest$Scene#aHeavyReaderOfStoredRows";
+
   private static final List<Edit> SLOW =
       List.of(
           new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
@@ -54,6 +56,17 @@ class OverloadTest {
     edits.add(new Edit("tally/twin/ProgramBudgets", "> WORK_BETWEEN_RESTS", "< 0"));
     assertThat(new MutatedSystem(edits, List.of(HEAVY)).test(HEAVY).orElseThrow())
         .contains("programs held");
+  }
+
+  @Test
+  void aReaderOfStoredRowsIsHeldByItsTwinAloneAndGoesOnOnceItHasRested() throws Exception {
+    var edits = new ArrayList<>(SLOW);
+    edits.add(new Edit("tally/twin/ProgramBudgets", "> WORK_BETWEEN_RESTS", "> 0"));
+    assertThat(new MutatedSystem(edits, List.of(STORED)).test(STORED)).isEmpty();
+
+    edits.add(new Edit("tally/twin/ProgramCuts", "heldAt.keySet().retainAll(held)", "false"));
+    assertThat(new MutatedSystem(edits, List.of(STORED)).test(STORED).orElseThrow())
+        .contains("answers at last");
   }
 
   static final class Scene {
@@ -110,6 +123,24 @@ class OverloadTest {
       fleet.world.run(120_000);
       assertThat(Pace.decode(acks.getLast().terms()).held()).as("held at last").isEmpty();
       assertThat(answerCount(heavy)).as("the heavy one's, at last").isEqualTo(rounds * 10);
+    }
+
+    void aHeavyReaderOfStoredRows() {
+      Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+      fleet.world.network().tap(message -> hear(message.from(), message.topic(), message.body()));
+      fleet.tally("t1").crash();
+      for (int i = 0; i < 20; i++) {
+        load();
+      }
+      for (int close = 0; close < 20; close++) {
+        fleet.close(40 * HOUR + close, "d000", "d001");
+      }
+      fleet.world.run(30_000);
+      fleet.close(50 * HOUR, "d000", "d001");
+      fleet.world.run(30_000);
+
+      assertThat(acks).as("terms").allMatch(ack -> ack.terms().length == 0);
+      assertThat(answerCount(missing)).as("answers at last").isEqualTo(rounds * PARCELS);
     }
 
     private int answerCount(Deployment program) {

@@ -12,6 +12,7 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
@@ -77,7 +78,7 @@ final class Frontier implements DepotSource.Owner {
 
   private final Remarks remarks = new Remarks();
   private final Refusals refusals = new Refusals();
-  private final Terms terms = new Terms(this::ordered);
+  private final Terms terms = new Terms();
   private final FurthestPoints furthest;
   private final SwitchedOffDepots switchedOff;
 
@@ -439,6 +440,12 @@ final class Frontier implements DepotSource.Owner {
 
   Remarks remarks() {
     return remarks;
+  }
+
+  /** The depots hold back the programs that they know of, and the twin's own cuts the others. */
+  void pace(Pace pace) {
+    terms.set(pace.retain(ordered));
+    cuts.hold(ProgramSet.of(pace.held()).intersection(storeReaders));
   }
 
   Terms terms() {

@@ -103,7 +103,7 @@ final class ProgramBudgets {
     var newer = new Pace(stops, byStream, RowPace.FREE);
     boolean changed = !newer.stopsProgramsAs(pace);
     pace = newer;
-    frontier.terms().set(pace);
+    frontier.pace(pace);
     return changed;
   }
 

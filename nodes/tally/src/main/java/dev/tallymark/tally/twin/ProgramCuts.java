@@ -11,8 +11,10 @@ import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.exchange.Mostly;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ final class ProgramCuts {
   private final DepotCuts ofRows;
   private final Alarm historyDue;
   private final Set<String> writtenOff = new HashSet<>();
+  private final Map<Long, Cut> heldAt = new HashMap<>();
+  private ProgramSet held = ProgramSet.NONE;
   private @Nullable Mostly<Cut> cuts;
   private boolean old;
   private boolean hasLastClose;
@@ -75,7 +79,9 @@ final class ProgramCuts {
       writtenOff.forEach(depot -> lost.set(depots.indexOf(depot)));
       Mostly<Cut> made =
           ofPrograms.of(depots, sources.stream().map(this::coverageOf).toList(), lost);
-      made = withStoreReaders(made);
+      Cut ofStoreReaders = made.of(Order.STORE_READERS);
+      held.forEach(program -> heldAt.putIfAbsent(program, ofStoreReaders));
+      made = withStoreReaders(made).with(heldAt);
       if (!rows.isEmpty()) {
         made =
             rows.restrict(
@@ -103,6 +109,16 @@ final class ProgramCuts {
    */
   Cut of(long program) {
     return (cuts == null ? current() : cuts).of(program);
+  }
+
+  /**
+   * These readers of stored rows get no further closes, so that they come to rest and can be saved.
+   */
+  void hold(ProgramSet programs) {
+    held = programs;
+    if (heldAt.keySet().retainAll(held)) {
+      moved(false);
+    }
   }
 
   /** A seal is about to move a depot's usual place past some close. */

@@ -2,28 +2,20 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Pace;
-import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.RowPace;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** What a twin asks of the depots in its acknowledgements, and which of them wait for better. */
 final class Terms {
-  private final Supplier<ProgramSet> ordered;
   private final Set<Inlink> restrained = new LinkedHashSet<>();
   private Pace pace = Pace.FREE;
   private byte[] encoded = Pace.FREE.encode();
 
-  /** {@code ordered} are the programs that the depots know of. */
-  Terms(Supplier<ProgramSet> ordered) {
-    this.ordered = ordered;
-  }
-
   /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
   void set(Pace programs) {
-    update(programs.retain(ordered.get()).withRows(pace.rows()));
+    update(programs.withRows(pace.rows()));
   }
 
   void setRowPace(RowPace rows) {
