@@ -80,9 +80,17 @@ class OutOfRoomTest {
     assertThat(fleet.tally("t0").starts()).isOne();
     assertThat(meters().waitsForRoom()).isTrue();
     assertThat(fleet.answers("t0", stateless)).containsExactly(List.of("p"));
+    assertThat(fleet.tally("t0").node().warning()).get().asString().contains("no room");
+    var waiting = new ArrayList<Optional<List<Tally.Waiting>>>();
+    fleet.tally("t0").call(node -> node.waiting(missing, waiting::add));
+    fleet.settle();
+    assertThat(waiting.getFirst().orElseThrow())
+        .extracting(one -> one.depot() + " " + one.stream())
+        .containsExactly("t0 (room)");
 
     files.setCapacity(Long.MAX_VALUE);
     assertAllAnswered(2 * DAY);
+    assertThat(fleet.tally("t0").node().warning()).isEmpty();
   }
 
   @Test

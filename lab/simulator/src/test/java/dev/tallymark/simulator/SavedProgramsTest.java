@@ -38,6 +38,16 @@ class SavedProgramsTest {
   }
 
   @Test
+  void aRestartedTwinDoesNotWaitForItsTurnToCountAsACopy() {
+    var _ = deployAndSave();
+    for (int restart = 0; restart < 3; restart++) {
+      fleet.tally("t0").crash();
+      fleet.tally("t0").start();
+      assertThat(fleet.world.runUntil(() -> fleet.tally("t0").node().isWhole(), 4_000)).isTrue();
+    }
+  }
+
+  @Test
   void aDamagedLayerCostsACopyAndNoAnswer() {
     Deployment missing = deployAndSave();
     scanOneMore();

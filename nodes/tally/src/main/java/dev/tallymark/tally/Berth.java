@@ -100,6 +100,7 @@ final class Berth {
 
   private long warnings;
   private volatile boolean wasGood;
+  private volatile boolean wasOutOfRoom;
 
   /** {@code maySettle} is told of a placement whose first two twins are good in this lane. */
   Berth(
@@ -137,6 +138,11 @@ final class Berth {
   /** As of a second ago at most. Any thread may ask. */
   boolean wasGood() {
     return wasGood;
+  }
+
+  /** Likewise. */
+  boolean wasOutOfRoom() {
+    return wasOutOfRoom;
   }
 
   void follow(Fleet newer) {
@@ -232,6 +238,7 @@ final class Berth {
       mend(twin);
     }
     wasGood = isGood();
+    wasOutOfRoom = twin != null && twin.isOutOfRoom();
     greet();
     if (placed || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
       long usual = twins().size() > 2 ? MOVING_MILLIS : LOOK_MILLIS;

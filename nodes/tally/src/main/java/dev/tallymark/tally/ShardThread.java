@@ -160,6 +160,10 @@ final class ShardThread {
     return berth instanceof Berth place && place.wasGood();
   }
 
+  boolean isOutOfRoom() {
+    return berth instanceof Berth place && place.wasOutOfRoom();
+  }
+
   private Optional<Twin> twin() {
     return Optional.ofNullable(berth).flatMap(Berth::twin);
   }

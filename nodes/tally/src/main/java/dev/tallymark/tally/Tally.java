@@ -137,6 +137,12 @@ public interface Tally {
      * through} is then the progress that this holds the program at.
      */
     public static final String DISCLOSURE = "(disclosure)";
+
+    /**
+     * In place of a stream: {@code depot} names a tally node whose disk takes no more rows. {@code
+     * through} is then the progress that this holds the program at.
+     */
+    public static final String ROOM = "(room)";
   }
 
   /** A row that would be an answer, but for the closes of the depots that it {@code awaits}. */

@@ -386,7 +386,10 @@ public final class TallyNode implements Tally {
 
   @Override
   public Optional<String> warning() {
-    return isolation.warning();
+    return shards.values().stream().anyMatch(ShardThread::isOutOfRoom)
+        ? Optional.of(
+            "its disk has no room for more rows, so its programs wait; add room, or remove programs")
+        : isolation.warning();
   }
 
   private void tellMissedShards() {

@@ -454,6 +454,15 @@ public final class Arrangements {
     return store.room() != RowRoom.AMPLE;
   }
 
+  public boolean isOutOfRoom() {
+    return !store.all().isEmpty() && store.room() == RowRoom.NONE;
+  }
+
+  /** A checkpoint is about to free much of the disk, so nobody is to be suspended for it yet. */
+  public void expectRoom() {
+    fullSince = Long.MAX_VALUE;
+  }
+
   /** After the last program has been removed. */
   public void close() {
     store.close();

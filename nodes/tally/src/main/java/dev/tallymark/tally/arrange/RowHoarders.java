@@ -23,8 +23,10 @@ final class RowHoarders {
   private static final int LEAST_BACKFILL_PART = 16;
 
   /** The readers that hold one arrangement furthest back, and about what they alone hold. */
-  private record Group(
-      List<ArrangementReader> readers, int programs, Set<String> authors, double bytes) {}
+  record Group<R>(List<R> readers, int programs, Set<String> authors, double bytes) {}
+
+  /** One arrangement, and the groups that could free some of it. */
+  record Hoard<R>(long bytes, boolean isBackfilling, List<Group<R>> groups) {}
 
   private RowHoarders() {}
 
@@ -33,14 +35,21 @@ final class RowHoarders {
    */
   static List<ArrangementReader> among(
       Collection<SharedArrangement> all, Set<Long> backfilling, long present) {
-    List<SharedArrangement> behind =
-        all.stream().filter(one -> backfilling.contains(one.id)).toList();
-    var groups = new ArrayList<Group>();
+    return among(
+        all.stream()
+            .map(
+                one ->
+                    new Hoard<>(bytesOf(one), backfilling.contains(one.id), groupsOf(one, present)))
+            .toList());
+  }
+
+  static <R> List<R> among(List<Hoard<R>> all) {
+    List<Hoard<R>> behind = all.stream().filter(Hoard::isBackfilling).toList();
+    var groups = new ArrayList<Group<R>>();
     var charges = new TreeMap<String, Double>();
-    for (SharedArrangement one :
-        bytesOf(behind) > bytesOf(all) / LEAST_BACKFILL_PART ? behind : all) {
+    for (Hoard<R> one : bytesOf(behind) > bytesOf(all) / LEAST_BACKFILL_PART ? behind : all) {
       var shares = new TreeMap<String, Double>();
-      for (Group group : groupsOf(one, present)) {
+      for (Group<R> group : one.groups) {
         groups.add(group);
         group.authors.forEach(
             author -> shares.merge(author, group.bytes / group.authors.size(), Math::max));
@@ -59,14 +68,14 @@ final class RowHoarders {
   }
 
   /** The first group is those that hold the oldest rows, and each further one adds the next. */
-  private static List<Group> groupsOf(SharedArrangement one, long present) {
+  private static List<Group<ArrangementReader>> groupsOf(SharedArrangement one, long present) {
     long oldest = one.oldestClock();
     // A row from a scanner with a wrong clock says nothing of where the others lie.
     long newest = one.rows.greatestClock();
     double span = (double) (present > oldest ? Math.min(newest, present) : newest) - oldest;
     var readers = new ArrayList<>(one.readers);
     readers.sort(Comparator.comparingLong(reader -> reader.input.floor()));
-    var groups = new ArrayList<Group>();
+    var groups = new ArrayList<Group<ArrangementReader>>();
     var programs = new HashSet<Long>();
     var authors = new HashSet<String>();
     double partBefore = 0;
@@ -81,17 +90,21 @@ final class RowHoarders {
       if (part > partBefore) {
         partBefore = part;
         groups.add(
-            new Group(
+            new Group<>(
                 readers.subList(0, count),
                 programs.size(),
                 Set.copyOf(authors),
-                part * bytesOf(List.of(one))));
+                part * bytesOf(one)));
       }
     }
     return groups;
   }
 
-  private static long bytesOf(Collection<SharedArrangement> some) {
-    return some.stream().mapToLong(one -> one.rows.heapBytes() + one.rows.diskBytes()).sum();
+  private static long bytesOf(SharedArrangement one) {
+    return one.rows.heapBytes() + one.rows.diskBytes();
+  }
+
+  private static <R> long bytesOf(List<Hoard<R>> some) {
+    return some.stream().mapToLong(Hoard::bytes).sum();
   }
 }

@@ -89,6 +89,10 @@ final class Checkpoints {
   private static final long PIECE_BYTES_PER_MILLI = 64 << 10;
 
   private static final long MOST_UNSYNCED_BYTES = 1 << 20;
+
+  /** Of the free room. Files that only the last checkpoint needs should not take more. */
+  private static final int DROPPED_PART = 4;
+
   private static final long CATCH_UP_MILLIS = CHECKPOINT_MILLIS;
   private static final long LONGEST_DELAY_MILLIS = 6 * CHECKPOINT_MILLIS;
 
@@ -211,9 +215,17 @@ final class Checkpoints {
 
   /** Rows that have been dropped leave the disk only once no checkpoint names their files. */
   void releaseDroppedFiles() {
-    if (saving == null && !filesInUse().equals(store.savedFiles())) {
+    Set<StoredFile> inUse = filesInUse();
+    Set<StoredFile> saved = store.savedFiles();
+    long droppedBytes =
+        StoredFile.bytesOf(saved.stream().filter(file -> !inUse.contains(file)).toList());
+    long roomBytes = store.files().folder().room();
+    if (droppedBytes > roomBytes) {
+      evaluations.arrangements().expectRoom();
+    }
+    if (saving == null && !inUse.equals(saved)) {
       touch();
-      if (evaluations.arrangements().isShortOfRoom()) {
+      if (evaluations.arrangements().isShortOfRoom() || droppedBytes > roomBytes / DROPPED_PART) {
         hurry();
       }
     }

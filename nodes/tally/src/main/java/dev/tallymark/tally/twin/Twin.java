@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -128,6 +129,7 @@ public final class Twin {
   private boolean caughtUp;
   private int beatsBehind;
   private boolean hasFollowed;
+  private boolean wasRestored;
 
   /** The lane has no program but questions, whose state is not worth a second copy. */
   private boolean isIdle;
@@ -364,6 +366,11 @@ public final class Twin {
         .toList();
   }
 
+  /** Whether all depots wait because the disk takes no more of its rows. */
+  public boolean isOutOfRoom() {
+    return evaluations.arrangements().isOutOfRoom();
+  }
+
   /** Whether some receiver cannot be served, since it lacks what an outbox has trimmed. */
   public boolean refusesSomebody() {
     return outboxes.all().anyMatch(Outbox::refusesSomebody);
@@ -416,6 +423,17 @@ public final class Twin {
 
   /** Who holds the program back. Empty if it cannot say just now. */
   public Optional<List<Tally.Waiting>> waiting(long program) {
+    // It has not heard the latest closes, so it would blame depots that have made them.
+    if (isOutOfRoom() && frontier.streamsWithoutRoom(program).findAny().isPresent()) {
+      long through = statements.reached(program);
+      return Optional.of(
+          List.of(
+              new Tally.Waiting(
+                  host.name(),
+                  Tally.Waiting.ROOM,
+                  through,
+                  Math.max(0, Saturating.add(through, 1)))));
+    }
     return waitingReplies
         .of(program)
         .map(
@@ -486,6 +504,7 @@ public final class Twin {
   }
 
   private void resume(Checkpoints.Restored restored) {
+    wasRestored = true;
     frontier.restore(restored.given());
     inbox.restore(restored.given());
     notary.restore(restored.sent());
@@ -669,8 +688,9 @@ public final class Twin {
   private void noteIfWhole() {
     if (!savings.hasBeenWhole() && isConfirmed.test(fleet.version()) && isWhole()) {
       savings.noteWhole();
-      if (savings.hasStartedOver()) {
-        checkpoints.saveNow(); // the lane may be idle again before its turn has come
+      // The lane may be idle again before its turn has come, or the shard be a copy short.
+      if (savings.hasStartedOver() || wasRestored) {
+        checkpoints.saveNow();
       }
     }
   }

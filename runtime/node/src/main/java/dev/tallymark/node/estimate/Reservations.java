@@ -158,9 +158,10 @@ public final class Reservations {
       double available =
           capacity.heapBytes()
               + Math.min(capacity.spillBytes() + with.storedBytes(), capacity.diskBytes());
-      boolean diskOverflows = with.storedBytes() > capacity.diskBytes() * margin;
-      if ((diskOverflows || all > available * margin)
-          && ClaimTotals.sumAt(node, shards, added, size).bytes() > 0) {
+      Size more = ClaimTotals.sumAt(node, shards, added, size);
+      boolean diskOverflows =
+          more.storedBytes() > 0 && with.storedBytes() > capacity.diskBytes() * margin;
+      if (diskOverflows || (more.bytes() > 0 && all > available * margin)) {
         return Optional.of(
             "This program would not fit beside those that are deployed: %s they would keep at least %s at tally node %s, which has room for %s. Remove other programs, or add tally nodes. "
                 .formatted(
