@@ -37,6 +37,7 @@ import dev.tallymark.tally.replace.LostAdditions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.replace.SwitchedOffSites;
 import dev.tallymark.tally.replace.Witnesses;
+import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
@@ -345,13 +346,14 @@ public final class TallyNode implements Tally {
     long disk = Math.min(diskQuotaBytes, host.disk().scratch().roomBytes());
     Kennel pool = requireNonNull(pools.get(lane));
     Set<Long> suspended = answers.suspendedIds();
+    Kennel.Capacity capacity =
+        pool.capacity().withMoreDisk(DiskRoom.overflowBytes(host.disk().scratch(), host.files()));
     return new FleetProfile(
         sites.profiles(),
         (double) mostShards / fleet.shards().size(),
         heapBytes + disk,
         pool.freeBytes() + disk,
-        Optional.of(
-            new TallyRoom(pool.capacity(), fleet, lane, suspended, plans::of, Optional.empty())));
+        Optional.of(new TallyRoom(capacity, fleet, lane, suspended, plans::of, Optional.empty())));
   }
 
   @Override

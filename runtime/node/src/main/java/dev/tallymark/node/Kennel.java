@@ -28,7 +28,11 @@ public final class Kennel {
    * @param spillBytes the most of {@code diskBytes} that may take the place of memory
    * @param diskBytes for what spills, and for the rows in the store
    */
-  public record Capacity(long heapBytes, long spillBytes, long diskBytes) {}
+  public record Capacity(long heapBytes, long spillBytes, long diskBytes) {
+    public Capacity withMoreDisk(long bytes) {
+      return new Capacity(heapBytes, spillBytes, diskBytes + bytes);
+    }
+  }
 
   /** {@code bytes} are on the heap. {@code emptied} is the part of its pages that holds nothing. */
   private record Weight(long bytes, long onDisk, long unexplained, long emptied) {

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 final class FileAppender implements FileStore.Writer {
   private static final int BUFFER_BYTES = 128 << 10;
 
-  private final MappedFiles all;
+  private final Volume volume;
   private final FileFolder folder;
   private final long id;
   private final Path path;
@@ -29,11 +29,11 @@ final class FileAppender implements FileStore.Writer {
   private long size;
   private boolean finished;
 
-  FileAppender(MappedFiles all, FileFolder folder, long id) {
-    this.all = all;
+  FileAppender(Volume volume, FileFolder folder, long id) {
+    this.volume = volume;
     this.folder = folder;
     this.id = id;
-    path = folder.unsyncedPath();
+    path = folder.unsyncedPath(volume);
     try {
       channel = FileChannel.open(path, CREATE_NEW, WRITE);
     } catch (IOException e) {
@@ -86,7 +86,7 @@ final class FileAppender implements FileStore.Writer {
     sum.update(buffer, 0, buffered);
     try {
       for (var rest = ByteBuffer.wrap(buffer, 0, buffered); rest.hasRemaining(); ) {
-        all.wrote(channel.write(rest));
+        volume.wrote(channel.write(rest));
       }
     } catch (IOException e) {
       throw RocksStore.failure(e);

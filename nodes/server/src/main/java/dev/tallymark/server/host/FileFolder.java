@@ -34,24 +34,28 @@ final class FileFolder {
     return holds;
   }
 
-  Path unsyncedPath() {
-    return all.directory().resolve(FileName.unsynced(prefix));
+  Path unsyncedPath(Volume volume) {
+    return volume.directory().resolve(FileName.unsynced(prefix));
   }
 
-  synchronized void found(StoredFile file) {
-    files.put(file, new MappedFile(file, pathOf(file), pathOf(file)));
+  synchronized void found(StoredFile file, Path path) {
+    remove(file); // A power cut may have brought back one that was fetched again.
+    files.put(file, new MappedFile(file, path, path));
   }
 
   synchronized void finished(StoredFile file, Path unsynced) {
     remove(file);
     holds.revive(file);
-    files.put(file, new MappedFile(file, unsynced, pathOf(file)));
+    files.put(
+        file,
+        new MappedFile(
+            file, unsynced, unsynced.resolveSibling(new FileName(prefix, file).toString())));
   }
 
   synchronized MappedFile get(StoredFile file) throws NoSuchFileException {
     MappedFile found = files.get(file);
     if (found == null) {
-      throw new NoSuchFileException(pathOf(file).toString());
+      throw new NoSuchFileException(new FileName(prefix, file).toString());
     }
     return found;
   }
@@ -73,7 +77,9 @@ final class FileFolder {
   void syncNames() throws IOException {
     synchronized (syncing) {
       if (hasUnsyncedNames) {
-        RocksPlace.sync(all.directory());
+        for (Volume volume : all.volumes()) {
+          RocksPlace.sync(volume.directory());
+        }
         hasUnsyncedNames = false;
       }
     }
@@ -87,14 +93,10 @@ final class FileFolder {
   private void remove(StoredFile file) {
     if (files.remove(file) instanceof MappedFile gone) {
       try {
-        all.reaper().execute(gone.retireAs(unsyncedPath()));
+        all.reaper().execute(gone.retireAs(FileName.unsynced(prefix)));
       } catch (IOException e) {
         throw RocksStore.failure(e);
       }
     }
-  }
-
-  private Path pathOf(StoredFile file) {
-    return all.directory().resolve(new FileName(prefix, file).toString());
   }
 }

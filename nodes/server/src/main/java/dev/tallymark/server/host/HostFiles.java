@@ -52,7 +52,7 @@ final class HostFiles implements FileStore {
 
   @Override
   public Writer create(long id) {
-    return new FileAppender(all, folder, id);
+    return new FileAppender(all.roomiest(), folder, id);
   }
 
   @Override

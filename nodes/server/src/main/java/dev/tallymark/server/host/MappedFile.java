@@ -97,7 +97,8 @@ final class MappedFile {
   }
 
   /** Frees its name at once, for another copy of the file. What is slow is left to the task. */
-  synchronized Runnable retireAs(Path grave) throws IOException {
+  synchronized Runnable retireAs(String unsyncedName) throws IOException {
+    Path grave = path.resolveSibling(unsyncedName);
     try {
       Files.move(path, grave, ATOMIC_MOVE);
     } catch (NoSuchFileException _) {

@@ -4,6 +4,8 @@ import dev.tallymark.storage.FileStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,17 +15,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The write-once files of one open store. They lie in RocksDB's own directory, so whatever moves,
  * replaces or sets aside a store takes them along with the checkpoints that name them. A folder is
  * the start of their names.
+ *
+ * <p>If the operator has put a second disk beside that directory, as {@code overflow}, each new
+ * file goes where there is more room.
  */
 public final class MappedFiles implements AutoCloseable {
-  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final String OVERFLOW = "overflow";
 
-  private final Path directory;
+  private final List<Volume> volumes;
   private final Map<String, FileFolder> folders = new TreeMap<>();
 
   /** A thread for each task, so that one lane's large sync never holds up another's small one. */
@@ -39,13 +43,20 @@ public final class MappedFiles implements AutoCloseable {
 
   private final ExecutorService reaper =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("file-reaper").daemon().factory());
-  private final AtomicLong room = new AtomicLong();
-  private volatile long lookAt = System.nanoTime();
+
   private boolean listed;
 
-  /** It touches nothing until a folder is asked for. */
+  /** It changes nothing until a folder is asked for. */
   public MappedFiles(Path directory) {
-    this.directory = directory;
+    this(
+        Files.isDirectory(directory.resolveSibling(OVERFLOW))
+            ? List.of(new Volume(directory), new Volume(directory.resolveSibling(OVERFLOW)))
+            : List.of(new Volume(directory)));
+  }
+
+  /** With at most two, a file of half the {@link #room} always fits. */
+  MappedFiles(List<Volume> volumes) {
+    this.volumes = volumes;
   }
 
   /** Whether this file of a store is one of them. No backup has those. */
@@ -77,8 +88,12 @@ public final class MappedFiles implements AutoCloseable {
     return List.copyOf(folders.values());
   }
 
-  Path directory() {
-    return directory;
+  List<Volume> volumes() {
+    return volumes;
+  }
+
+  Volume roomiest() {
+    return Collections.max(volumes, Comparator.comparingLong(Volume::room));
   }
 
   Executor threads() {
@@ -91,15 +106,7 @@ public final class MappedFiles implements AutoCloseable {
   }
 
   long room() {
-    if (System.nanoTime() - lookAt >= 0) {
-      room.set(directory.toFile().getUsableSpace());
-      lookAt = System.nanoTime() + LOOK_NANOS;
-    }
-    return Math.max(0, room.get());
-  }
-
-  void wrote(long bytes) {
-    room.addAndGet(-bytes);
+    return volumes.stream().mapToLong(Volume::room).sum();
   }
 
   private FileFolder known(String prefix) {
@@ -111,15 +118,22 @@ public final class MappedFiles implements AutoCloseable {
       return;
     }
     try {
-      for (String name : RocksPlace.namesIn(directory)) {
-        if (FileName.isUnsynced(name)) {
-          Files.deleteIfExists(directory.resolve(name));
-        }
-        FileName.parse(name).ifPresent(found -> known(found.prefix()).found(found.file()));
+      for (Volume volume : volumes) {
+        list(volume.directory());
       }
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
     listed = true;
+  }
+
+  private void list(Path directory) throws IOException {
+    for (String name : RocksPlace.namesIn(directory)) {
+      if (FileName.isUnsynced(name)) {
+        Files.deleteIfExists(directory.resolve(name));
+      }
+      FileName.parse(name)
+          .ifPresent(found -> known(found.prefix()).found(found.file(), directory.resolve(name)));
+    }
   }
 }

@@ -56,6 +56,28 @@ class MappedFilesTest {
   }
 
   @Test
+  void aFileGoesToTheDiskWithMoreRoomAndIsFoundThereAgain() throws IOException {
+    close();
+    Path store = Files.createDirectory(directory.resolve("store"));
+    Path overflow = Files.createDirectory(directory.resolve("overflow"));
+    all =
+        new MappedFiles(List.of(new Volume(store, () -> 1_000), new Volume(overflow, () -> 5_000)));
+    files = all.on(Runnable::run).folder("normal-0");
+    assertThat(files.room()).isEqualTo(6_000);
+    StoredFile file = write(2_000);
+    assertThat(sync(file)).isEmpty();
+    close();
+    assertThat(store).isEmptyDirectory();
+
+    all = new MappedFiles(store);
+    files = all.on(Runnable::run).folder("normal-0");
+    assertThat(file.matches(files.map(file))).isTrue();
+    files.delete(file);
+    close();
+    assertThat(overflow).isEmptyDirectory();
+  }
+
+  @Test
   void aThreadThatReadsADeletedFileGetsAnExceptionAndOneThatHoldsItGoesOn() {
     StoredFile file = write(1 << 20);
     MemorySegment mapped = files.map(file);

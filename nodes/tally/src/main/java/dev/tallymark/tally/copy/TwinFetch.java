@@ -4,6 +4,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.storage.StoredFile;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +147,11 @@ public final class TwinFetch {
   }
 
   private void fetchLacking() {
-    List<StoredFile> lacking = files.lacking(wanted);
+    // The largest come first, since the last room may be divided between two disks.
+    List<StoredFile> lacking =
+        files.lacking(wanted).stream()
+            .sorted(Comparator.comparingLong(StoredFile::bytes).reversed())
+            .toList();
     long needed = StoredFile.bytesOf(lacking);
     if (lacking.isEmpty()) {
       fetched(FileFetch.Outcome.WHOLE);

@@ -1,8 +1,10 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.storage.FileStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,6 +35,7 @@ public final class DiskRoom {
   private static final int REWRITTEN_PART = 8;
 
   private final Scratch disk;
+  private final FileStore files;
   private final Clock clock;
   private final Evaluations evaluations;
   private final Lane lane;
@@ -43,9 +46,10 @@ public final class DiskRoom {
   private long lacksRoomSince = Long.MAX_VALUE;
   private boolean isNearlyFull;
 
-  DiskRoom(Scratch disk, Clock clock, Lane lane, Evaluations evaluations) {
-    this.disk = disk;
-    this.clock = clock;
+  DiskRoom(Host host, Lane lane, Evaluations evaluations) {
+    disk = host.disk().scratch();
+    files = host.files();
+    clock = host.clock();
     this.lane = lane;
     this.evaluations = evaluations;
   }
@@ -65,6 +69,11 @@ public final class DiskRoom {
     return free < CRITICAL_RESERVE_BYTES && copiedBytes > Math.max(LEAST_ROOM_BYTES, free);
   }
 
+  /** The room that files have on a second disk, beside that of the store's own. */
+  public static long overflowBytes(Scratch disk, FileStore files) {
+    return Math.max(0, files.room() - disk.freeDiskBytes());
+  }
+
   private static long reserveOf(Lane lane) {
     return lane == Lane.CRITICAL ? CRITICAL_RESERVE_BYTES : RESERVE_BYTES;
   }
@@ -78,10 +87,10 @@ public final class DiskRoom {
   boolean admitsCheckpoint(Collection<Evaluation> unsaved, long written) {
     // A program that is larger than expected is taken to have a good part still to come.
     long needed = Math.max(roomToSave(unsaved) - written, written / 4);
-    long room = roomBytes(disk, lane);
+    long room = roomBytes() + overflowBytes(disk, files);
     // Any one program must fit whole, though for that short while it may take from the reserve.
-    needed =
-        Math.max(needed, largestOf(unsaved) - written - Math.max(0, disk.freeDiskBytes() - room));
+    long reserve = Math.max(0, disk.freeDiskBytes() - roomBytes());
+    needed = Math.max(needed, largestOf(unsaved) - written - reserve);
     if (needed <= room) {
       lacksRoomSince = Long.MAX_VALUE;
       return true;
@@ -114,7 +123,7 @@ public final class DiskRoom {
 
     isNearlyFull =
         Math.max(largestOf(evaluations.all()), roomToSave(evaluations.all())) * 3 / 2
-            > roomBytes(disk, lane);
+            > roomBytes() + overflowBytes(disk, files);
   }
 
   long roomBytes() {

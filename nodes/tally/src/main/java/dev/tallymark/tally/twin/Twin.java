@@ -199,7 +199,7 @@ public final class Twin {
             sender -> leaving.add(() -> sender.sendOn(this::send)));
     this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
-    diskRoom = new DiskRoom(host.disk().scratch(), host.clock(), place.lane(), evaluations);
+    diskRoom = new DiskRoom(host, place.lane(), evaluations);
     budgets = new ProgramBudgets(evaluations, frontier, kennel, diskRoom, host.clock());
     backfills =
         new BackfillScheduler(
