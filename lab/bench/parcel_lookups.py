@@ -34,7 +34,7 @@ class Node:
     """One connection, which stays open."""
 
     def __init__(self, url: str, token: str) -> None:
-        self.connection = http.client.HTTPConnection(urllib.parse.urlparse(url).netloc)
+        self.connection = http.client.HTTPConnection(urllib.parse.urlparse(url).netloc, timeout=600)
         self.headers = {"Authorization": "Bearer " + token}
 
     def call(self, method: str, path: str, body: Optional[str] = None) -> list[Any]:
@@ -106,7 +106,7 @@ def measure(fleet: str, parcels: int, calls: int) -> None:
     report("ask, command line", min(calls, 5), parcels, by_command)
     tally.connection.close()
     tally.call("PUT", "/v1/programs/trail?start=-1", TRAIL)
-    while tally.call("GET", "/v1/programs/trail")[0]["answers"] < SCANS_A_PARCEL * parcels:
+    while tally.call("GET", "/v1/programs/trail")[0].get("meters", {}).get("answers", 0) < SCANS_A_PARCEL * parcels:
         time.sleep(1)
     report("rows, HTTP", calls, parcels, by_pages)
     report("rows, Python", calls, parcels, lambda parcel: [answer.row["at"] for answer in client.answers("trail", where="parcel=" + parcel)])

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Questions about one parcel, which go straight to the depots. Parcel numbers are blinded. */
@@ -174,6 +175,38 @@ class LookupsTest {
     fleet.closeAll(HOUR, ALL);
     assertThat(ask(".decl o(at: time) .output o o(t) :- scan{parcel: \"P\", at: t}.")).hasSize(300);
     assertThat(fleet.deployablePlans).isOne();
+  }
+
+  @Test
+  void onlyAQuestionStartsAnIndexAndALostOneIsBuiltAgain() {
+    for (long batch = 0; batch < 80; batch++) {
+      long at = batch + 1;
+      List<byte[]> rows =
+          IntStream.range(0, 1_000)
+              .mapToObj(row -> row == 0 && at % 40 == 0 ? "P" : at + "." + row)
+              .map(parcel -> Values.encode(List.of(parcel, "d000", at, "r", "arrive", 0L, "kim")))
+              .toList();
+      fleet.member("d000-a").call(node -> node.append(0, rows, false, _ -> {}));
+      fleet.world.run(100);
+    }
+    fleet.closeAll(HOUR, ALL);
+    assertThat(fleet.member("d000-a").disk().files().names()).isEmpty();
+
+    String when = ".decl o(at: time) .output o o(t) :- scan{parcel: \"P\", at: t}.";
+    assertThat(ask(when)).hasSize(2);
+    fleet.world.run(20_000);
+    assertThat(fleet.member("d000-a").disk().files().bytes()).isBetween(65_000L, 5 * 80_000L);
+
+    fleet
+        .member("d000-a")
+        .disk()
+        .files()
+        .names()
+        .forEach(fleet.member("d000-a").disk().files()::lose);
+    fleet.member("d000-a").powerCut();
+    fleet.member("d000-a").start();
+    assertThat(ask(when)).hasSize(2);
+    assertThat(fleet.deployablePlans).isZero();
   }
 
   @Test

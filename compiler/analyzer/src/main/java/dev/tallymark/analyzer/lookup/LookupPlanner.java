@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -59,7 +60,7 @@ public final class LookupPlanner {
     if (selectors.isEmpty()) {
       return Optional.empty();
     }
-    Map<String, String> placeholders = placeholdersFor(selectors);
+    Map<String, String> placeholders = placeholdersFor(selectors, ExaminedSymbols.in(program));
     Optional<Program> shape =
         isSmall(program) ? SymbolRenaming.apply(program, placeholders) : Optional.empty();
     var symbols = new HashMap<String, String>();
@@ -90,12 +91,14 @@ public final class LookupPlanner {
   }
 
   /** Each is as long as its symbol, since the test of a blinded value can depend on the length. */
-  private static Map<String, String> placeholdersFor(List<FactSelector> selectors) {
+  private static Map<String, String> placeholdersFor(
+      List<FactSelector> selectors, Set<String> examined) {
     var placeholders = new LinkedHashMap<String, String>();
     selectors.stream()
         .flatMap(selector -> selector.conditions().stream())
         .flatMap(condition -> condition.values().stream())
         .filter(symbol -> !symbol.isEmpty() && symbol.chars().allMatch(one -> one < 128))
+        .filter(symbol -> !examined.contains(symbol))
         .distinct()
         .limit(MAX_PLACEHOLDERS)
         .forEachOrdered(

@@ -16,19 +16,16 @@ import java.util.Optional;
 /**
  * Gives some of a program's symbols other names, and drops its places in the source. Programs that
  * differ only in those symbols are then equal.
- *
- * <p>Rules that only test symbols for equality mean the same under any such renaming, and so does
- * their plan. A function or an order could be worked out by the compiler, on the wrong text.
  */
 final class SymbolRenaming {
   private final Map<String, String> newNames;
-  private boolean keepsMeaning = true;
+  private boolean areNamesFree = true;
 
   private SymbolRenaming(Map<String, String> newNames) {
     this.newNames = newNames;
   }
 
-  /** Empty if the rules look into any symbol, or already have one of the new names. */
+  /** Empty if the rules already have one of the new names. */
   static Optional<Program> apply(Program program, Map<String, String> newNames) {
     var renaming = new SymbolRenaming(newNames);
     List<Rule> rules =
@@ -46,7 +43,7 @@ final class SymbolRenaming {
     return Optional.of(
             new Program(
                 program.schema(), Collections.unmodifiableMap(relations), rules, program.outputs()))
-        .filter(_ -> renaming.keepsMeaning);
+        .filter(_ -> renaming.areNamesFree);
   }
 
   private List<Literal> body(List<Literal> body) {
@@ -56,19 +53,15 @@ final class SymbolRenaming {
   private Literal literal(Literal literal) {
     return switch (literal) {
       case Literal.Atom atom -> atom(atom);
-      case Literal.Comparison(var operator, Term left, Term right, _) -> {
-        boolean isEquality =
-            operator == Literal.Operator.EQUAL || operator == Literal.Operator.NOT_EQUAL;
-        yield new Literal.Comparison(
-            operator, isEquality ? term(left) : examined(left), term(right), Span.NOWHERE);
-      }
+      case Literal.Comparison(var operator, Term left, Term right, _) ->
+          new Literal.Comparison(operator, term(left), term(right), Span.NOWHERE);
       case Literal.Range(var value, Term from, Term to, var step, _) ->
           new Literal.Range(value, term(from), term(to), step.map(this::term), Span.NOWHERE);
       case Literal.Negation(var outer, var body, _) ->
           new Literal.Negation(outer, body(body), Span.NOWHERE);
       case Literal.Aggregate(var result, var fold, var target, var over, var outer, var body, _) ->
           new Literal.Aggregate(
-              result, fold, target.map(this::examined), over, outer, body(body), Span.NOWHERE);
+              result, fold, target.map(this::term), over, outer, body(body), Span.NOWHERE);
     };
   }
 
@@ -77,27 +70,15 @@ final class SymbolRenaming {
         atom.relation(), atom.arguments().stream().map(this::term).toList(), Span.NOWHERE);
   }
 
-  /** For a term of which more matters than what it equals. */
-  private Term examined(Term term) {
-    keepsMeaning &= term.type() != Type.SYMBOL;
-    return term(term);
-  }
-
   private Term term(Term term) {
     return switch (term) {
       case Term.Symbol(String value) -> {
-        keepsMeaning &= !newNames.containsValue(value);
+        areNamesFree &= !newNames.containsValue(value);
         yield new Term.Symbol(newNames.getOrDefault(value, value));
       }
       case Term.Call(var functor, var arguments, Type type) ->
-          new Term.Call(functor, arguments.stream().map(this::examined).toList(), examined(type));
+          new Term.Call(functor, arguments.stream().map(this::term).toList(), type);
       case Term.Variable _, Term.Numeric _ -> term;
     };
-  }
-
-  /** A computed symbol could equal one under its old name. */
-  private Type examined(Type result) {
-    keepsMeaning &= result != Type.SYMBOL;
-    return result;
   }
 }

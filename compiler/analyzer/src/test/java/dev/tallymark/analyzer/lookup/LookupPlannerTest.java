@@ -75,7 +75,7 @@ class LookupPlannerTest {
   @Test
   void questionsThatDifferInTheirSymbolsAreCompiledOnce() {
     assertPlansAsUsual(
-        "o(t) :- scan{parcel: \"%s\", status: s, at: t}, s != \"lost\", !{ hold(\"%<s\", _, u), u <= t }.");
+        "o(t) :- scan{parcel: \"%s\", status: s, at: t}, !match(\"bag.*\", s), !{ hold(\"%<s\", _, u), u <= t }.");
     assertThat(compilations).isOne();
   }
 

@@ -68,7 +68,8 @@ final class FactSearch {
     for (int i = 0; i < conditions.length; i++) {
       conditions[i] = new Condition(selector.conditions().get(i), linked);
       lastColumn = Math.max(lastColumn, conditions[i].column);
-      if (index.find(selector.stream(), conditions[i].column, conditions[i].hashes).orElse(null)
+      if ((fewest == null || !fewest.isEmpty())
+          && index.find(selector.stream(), conditions[i].column, conditions[i].hashes).orElse(null)
               instanceof LongSet found
           && (fewest == null || found.size() < fewest.size())) {
         fewest = found;
