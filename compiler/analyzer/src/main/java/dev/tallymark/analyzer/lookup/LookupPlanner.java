@@ -30,8 +30,9 @@ import java.util.function.BiFunction;
  */
 public final class LookupPlanner {
   private static final Layout ONE_SHARD = new Layout.Fleet(1);
-  private static final int MAX_PLAN_BYTES = 256 << 10;
+  private static final int MAX_PLAN_BYTES = 1 << 20;
   private static final int TEMPLATES_KEPT = 128;
+  private static final int PLAN_BYTES_KEPT = 8 << 20;
 
   /** A longer text may have unused rules, which would make its key far larger than its plan. */
   private static final int MAX_KEPT_CHARS = 16 << 10;
@@ -165,7 +166,8 @@ public final class LookupPlanner {
 
   private synchronized Template keep(Key key, Template template) {
     templates.put(key, template);
-    if (templates.size() > TEMPLATES_KEPT) {
+    while (templates.size() > TEMPLATES_KEPT
+        || templates.values().stream().mapToInt(one -> one.plan.length).sum() > PLAN_BYTES_KEPT) {
       templates.pollFirstEntry();
     }
     return template;

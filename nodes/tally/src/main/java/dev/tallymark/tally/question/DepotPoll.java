@@ -36,6 +36,11 @@ final class DepotPoll<Q, R> {
     /** All who ask within this time after a round has begun share the next. */
     long spacingMillis(int depotCount);
 
+    /** How many of the waiting requests the next round takes. It is at least one. */
+    default int roundSize(List<Q> waiting, int depotCount) {
+      return waiting.size();
+    }
+
     /** How much longer a round waits that would begin at this time of day. */
     default long delayAt(long wallMillis) {
       return 0;
@@ -123,6 +128,10 @@ final class DepotPoll<Q, R> {
   /** Calls back once, within a few seconds. */
   void ask(Q request, Consumer<Polled<R>> done) {
     queued.add(new Asker<>(request, done));
+    schedule();
+  }
+
+  private void schedule() {
     long wait = Math.max(now(), nextStart) - now();
     start.within(wait + protocol.delayAt(host.clock().wallMillis() + wait));
   }
@@ -132,9 +141,14 @@ final class DepotPoll<Q, R> {
     nextStart = now() + protocol.spacingMillis(fleet.sites().size());
     List<Site> sites =
         fleet.sites().values().stream().filter(site -> site.joinedAt().isPresent()).toList();
+    List<Q> waiting = queued.stream().map(Asker::request).toList();
+    List<Asker<Q, R>> taken = queued.subList(0, protocol.roundSize(waiting, sites.size()));
     var round =
-        new Round<Q, R>(now(), fleet, new TreeMap<>(), new TreeMap<>(), sites, List.copyOf(queued));
-    queued.clear();
+        new Round<Q, R>(now(), fleet, new TreeMap<>(), new TreeMap<>(), sites, List.copyOf(taken));
+    taken.clear();
+    if (!queued.isEmpty()) {
+      schedule();
+    }
     sites.stream()
         .filter(site -> !site.isWrittenOff())
         .forEach(site -> round.missing.put(site.depot(), site));

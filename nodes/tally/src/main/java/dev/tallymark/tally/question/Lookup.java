@@ -23,7 +23,6 @@ import dev.tallymark.node.lookup.LookupRequest;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
-import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,7 +44,7 @@ import java.util.OptionalLong;
  */
 public record Lookup(
     LookupPlan plan, String account, OptionalLong through, List<LinkedValue> linked) {
-  private static final int MAX_REQUEST_BYTES = 16 << 10;
+  private static final int MAX_REQUEST_BYTES = 64 << 10;
   private static final long SOON_MILLIS = 10_000;
   private static final long MAX_WORK = 1_000_000;
   private static final long MAX_STATE_BYTES = 16 << 20;
@@ -82,9 +81,8 @@ public record Lookup(
             Outline.ofWholeStage(plan.plan()),
             plan.lookBack().earliest(),
             end());
-    var encoded = new Out();
-    request.write(encoded);
-    return Optional.of(request).filter(_ -> encoded.size() <= MAX_REQUEST_BYTES);
+
+    return Optional.of(request).filter(_ -> request.bytes() <= MAX_REQUEST_BYTES);
   }
 
   /** Whether it has no close to wait for. A silent depot has closed nothing. */

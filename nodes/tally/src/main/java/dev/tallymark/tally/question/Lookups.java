@@ -24,6 +24,7 @@ final class Lookups implements DepotPoll.Protocol<LookupRequest, LookupReply> {
   /** So a node sends at most about 3,000 messages a second, up to the longest spacing. */
   private static final int DEPOTS_PER_MILLI = 3;
 
+  private static final long BYTES_SENT_PER_MILLI = 50_000;
   private static final long LEAST_SPACING_MILLIS = 2;
   private static final long MOST_SPACING_MILLIS = 100;
 
@@ -63,6 +64,16 @@ final class Lookups implements DepotPoll.Protocol<LookupRequest, LookupReply> {
   @Override
   public long spacingMillis(int depotCount) {
     return Math.clamp(depotCount / DEPOTS_PER_MILLI, LEAST_SPACING_MILLIS, MOST_SPACING_MILLIS);
+  }
+
+  @Override
+  public int roundSize(List<LookupRequest> waiting, int depotCount) {
+    long room = BYTES_SENT_PER_MILLI * spacingMillis(depotCount) / Math.max(1, depotCount);
+    int taken = 0;
+    do {
+      room -= waiting.get(taken++).bytes();
+    } while (taken < waiting.size() && room > 0);
+    return taken;
   }
 
   /** Depots close on the second, and alerts wait for that. So no round begins just then. */

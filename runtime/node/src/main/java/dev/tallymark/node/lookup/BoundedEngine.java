@@ -23,7 +23,7 @@ public final class BoundedEngine {
   public record Limits(long work, long stateBytes, long outputBytes) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(BoundedEngine.class);
-  private static final long STEPS_TO_CREATE = 2_000_000;
+  private static final long STEPS_TO_CREATE = 5_000_000;
   private static final long WORK_A_SLICE = 2_000;
   private static final int TUPLE_OVERHEAD_BYTES = 16;
 

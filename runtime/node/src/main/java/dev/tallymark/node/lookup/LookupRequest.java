@@ -24,7 +24,14 @@ public record LookupRequest(
     long since,
     long through) {
 
-  public void write(Out out) {
+  /** Its length in a message. */
+  public int bytes() {
+    var out = new Out();
+    write(out);
+    return out.size();
+  }
+
+  void write(Out out) {
     out.text(account)
         .text(author)
         .list(selectors, FactSelector::write)

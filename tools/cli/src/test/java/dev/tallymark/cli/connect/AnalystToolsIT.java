@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +80,27 @@ class AnalystToolsIT {
                     .status()
                 == 0);
     tally.insist("POST", "/v1/ask?thru=1", WHERE).is(400);
+  }
+
+  /** They are too long for one round of messages, and each must get its own rows. */
+  @Test
+  @Order(1)
+  void manyLookupsAtOnceAreNotMixedUp() throws Exception {
+    String padding = "x".repeat(3_000);
+    try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      var replies = new ArrayList<Future<String>>();
+      for (int i = 0; i < 100; i++) {
+        String source =
+            ".decl o(p: symbol) .output o o(p) :- scan{parcel: p, route: r}, p = \"P%d\", r != \"%s\"."
+                .formatted(i, padding);
+        replies.add(callers.submit(() -> tally.insist("POST", "/v1/ask", source).is(200).text()));
+      }
+      for (int i = 0; i < replies.size(); i++) {
+        assertThat(replies.get(i).get())
+            .hasLineCount(2)
+            .contains("{\"p\":\"P" + i + "\"}", "\"done\"");
+      }
+    }
   }
 
   @Test
