@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Mark;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The part of a depot's log that is durable on both members. It grows at the end, and its start may
@@ -72,6 +73,11 @@ public interface CommittedLog {
   /** The same, except that facts may be left out. That spares a second reader decoding them. */
   default Entry peek(long position) {
     return read(position);
+  }
+
+  /** Present if it knows, without reading the entry, that that has facts of this stream. */
+  default OptionalInt knownStream(long position) {
+    return OptionalInt.empty();
   }
 
   /** Cheap for any position from the start to the length. */

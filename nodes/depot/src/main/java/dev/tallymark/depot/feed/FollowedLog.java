@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** The committed log as one lane's thread sees it, during one term of its member's leadership. */
@@ -74,6 +75,11 @@ final class FollowedLog implements CommittedLog {
   @Override
   public Entry peek(long position) {
     return Entry.Carried.unwrap(follower.peek(position));
+  }
+
+  @Override
+  public OptionalInt knownStream(long position) {
+    return follower.knownStream(position);
   }
 
   @Override

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -134,8 +135,10 @@ final class HistoryJob extends HistoryWorkers.Job {
     boolean proceed(CommittedLog log, Fuel fuel) {
       GuardIndex<Integer> index = scanner.indexOf(subscriptions);
       do {
-        fuel.spend(Fuel.A_READ);
-        Entry entry = log.read(position);
+        OptionalInt stream = log.knownStream(position);
+        boolean isOfUse = stream.isEmpty() || index.hasAny(stream.getAsInt());
+        fuel.spend(isOfUse ? Fuel.A_READ : 1);
+        Entry entry = isOfUse ? log.read(position) : null;
         if (entry instanceof Entry.Facts some && !evaluate(some, index, fuel)) {
           break;
         }

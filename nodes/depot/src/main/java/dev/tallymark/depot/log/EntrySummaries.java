@@ -3,6 +3,7 @@ package dev.tallymark.depot.log;
 import dev.tallymark.depot.Entry;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ final class EntrySummaries {
   private static final FactBatch NO_ROWS = FactBatch.of(List.of());
 
   private final LinkedHashMap<Long, Stored> summaries = new LinkedHashMap<>();
+  private final EntryStreams streams = new EntryStreams();
   private int capacity = FEWEST;
 
   synchronized void suit(long storedFacts) {
@@ -29,8 +31,14 @@ final class EntrySummaries {
     return summaries.get(position);
   }
 
+  /** It remembers that for much longer. */
+  OptionalInt streamOf(long position) {
+    return streams.get(position);
+  }
+
   synchronized void put(long position, Stored stored) {
     if (stored.entry() instanceof Entry.Facts facts) {
+      streams.put(position, facts.stream());
       summaries.put(position, stored.with(new Entry.Facts(facts.stream(), NO_ROWS)));
     } else if (stored.entry() instanceof Entry.Close) {
       summaries.put(position, stored);

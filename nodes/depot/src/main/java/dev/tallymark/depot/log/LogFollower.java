@@ -7,6 +7,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -86,6 +87,11 @@ public final class LogFollower {
   /** An entry of facts may come without its rows. */
   public Entry peek(long position) {
     return summary(position).entry();
+  }
+
+  /** Present if it knows, without reading the entry, that that has facts of this stream. */
+  public OptionalInt knownStream(long position) {
+    return summaries.streamOf(position);
   }
 
   /** The first position whose entry has a fact or a close at or after a time, or the length. */

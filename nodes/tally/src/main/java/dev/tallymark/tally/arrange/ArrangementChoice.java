@@ -70,6 +70,7 @@ final class ArrangementChoice {
         .filter(one -> one.suits(read, filter.equalities()))
         .filter(one -> one.floorFor(filter.equalities()) <= since)
         .filter(one -> !one.mayHaveLostRowsFrom(since))
+        .filter(one -> !one.supply.isAside || read.windowMillis() <= one.windowMillis)
         .filter(
             one ->
                 !behind.contains(one.id)

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementContext;
 import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.seal.In;
@@ -154,6 +155,11 @@ final class ArrangementStore {
 
   long freeBytes() {
     return place.files().room();
+  }
+
+  boolean hasOffsiteLimit(SharedArrangement one) {
+    var stream = (Relation.Stream) schema.get().streams().get(one.spec().stream()).kind();
+    return stream.offsite().isPresent();
   }
 
   /** A copy may take half of what is free. */

@@ -524,11 +524,10 @@ public final class Arrangements {
         needed.merge(reader.successor, reader.floorForMoving(), Math::min);
       }
     }
-    // The next programs of a crowd would have the same rows sent again.
-    boolean keepsAll = burst().isCrowd() && !isShortOfRoom();
+
     needed.forEach(
         (one, floor) -> {
-          if ((earliestKept != Time.NEVER || !(staysWhole(one, floor) || keepsAll))
+          if ((earliestKept != Time.NEVER || !staysWhole(one, floor))
               && !rewrites.sources().contains(one)) {
             one.floor = Math.max(one.floor, floor);
           }
@@ -545,9 +544,15 @@ public final class Arrangements {
    * Whether an arrangement that has all of history should keep the rows below a floor, because they
    * are few. Without them, each new program that reads everything would have all sent again.
    */
-  private static boolean staysWhole(SharedArrangement one, long floor) {
-    return (one.floor == Time.NEVER || one.beginsBeforeTheLogs())
-        && Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
+  private boolean staysWhole(SharedArrangement one, long floor) {
+    boolean areFew =
+        Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
+    if (one.floor == Time.NEVER && areFew) {
+      return true;
+    }
+    // So would the next programs of a crowd, however many the rows are.
+    return !store.hasOffsiteLimit(one)
+        && ((areFew && one.beginsBeforeTheLogs()) || (burst().isCrowd() && !isShortOfRoom()));
   }
 
   private Stream<ArrangementReader> readers() {

@@ -12,6 +12,7 @@ final class SavedSupplies {
   private static final int FORMAT_5_SELECTION = 1;
   private static final int UNREAD_THROUGH = 2;
   private static final int SELECTION = 3;
+  private static final int ASIDE = 4;
 
   private SavedSupplies() {}
 
@@ -21,6 +22,7 @@ final class SavedSupplies {
         (one, o) ->
             new TaggedFields()
                 .put(SELECTION, one.supply.selection(), RowSelection::write)
+                .put(ASIDE, one.supply.isAside, (aside, to) -> to.flag(aside))
                 .put(UNREAD_THROUGH, one.supply.unreadThrough, (clock, to) -> to.signed(clock))
                 .write(o.natural(one.id)));
   }
@@ -38,6 +40,7 @@ final class SavedSupplies {
                     .get(SELECTION, RowSelection::read)
                     .or(() -> fields.get(FORMAT_5_SELECTION, RowSelection::readFormat5))
                     .orElseThrow(() -> new In.Malformed("an arrangement has no filters")));
+        one.supply.isAside = fields.get(ASIDE, In::flag).orElse(false);
         one.supply.noteUnread(fields.get(UNREAD_THROUGH, In::signed).orElse(Time.NEVER), nowMillis);
       }
     }

@@ -38,6 +38,7 @@ final class Succession {
     for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
       List<ArrangementReader> readers = kin.stream().flatMap(one -> one.readers.stream()).toList();
       kin.forEach(one -> one.windowMillis = 0);
+      kin.getFirst().supply.isAside = false; // Nothing is left for it to stand beside.
       for (ArrangementReader reader : readers) {
         for (SharedArrangement one : kin) {
           if (reader.windowMillis > one.windowMillis
