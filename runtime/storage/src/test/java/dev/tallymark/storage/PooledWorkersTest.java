@@ -17,7 +17,7 @@ class PooledWorkersTest {
   private static final int COUNT = 8;
 
   @AutoClose private final ExecutorService pool = Executors.newFixedThreadPool(COUNT - 1);
-  private final Workers workers = new PooledWorkers(pool, COUNT);
+  private final Workers workers = new PooledWorkers(pool, COUNT, System::nanoTime);
 
   @Test
   void eachTaskRunsOnceAndHasItsWorkersScratchToItself() {
@@ -46,6 +46,13 @@ class PooledWorkersTest {
           workerOf[task] = worker;
         });
     assertThat(workerOf).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  void phasesInQuickSuccessionEachGetAllWorkers() {
+    for (int phase = 0; phase < 200; phase++) {
+      allWorkersRunAtOnce();
+    }
   }
 
   @Test

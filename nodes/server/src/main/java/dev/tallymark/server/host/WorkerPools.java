@@ -33,7 +33,9 @@ final class WorkerPools {
 
   private Workers create(Lane lane) {
     return new PooledWorkers(
-        new ForkJoinPool(cores - 1, pool -> threadOf(pool, lane), null, true), cores);
+        new ForkJoinPool(cores - 1, pool -> threadOf(pool, lane), null, true),
+        cores,
+        System::nanoTime);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // See ThreadPriorities.

@@ -46,6 +46,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -375,10 +376,11 @@ final class Evaluations {
   boolean work(boolean crowded, LongPredicate backedUp) {
     LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
     boolean isBrief = arePassingOnAClose();
-    if (!isBrief && awake.leavesWorkersIdle()) {
-      arrangements.siftAhead(awake.all().toList());
-    }
-    boolean more = awake.turn(mayRun, this::slice, isBrief);
+    List<IntConsumer> errands =
+        !isBrief && awake.leavesWorkersIdle()
+            ? arrangements.siftsAhead(awake.all().toList(), awake::isTurnOver)
+            : List.of();
+    boolean more = awake.turn(mayRun, this::slice, isBrief, errands);
     for (List<Slice> given : slices) {
       given.forEach(this::afterSlice);
       given.clear();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -181,13 +182,17 @@ final class RunQueue {
 
   /** Says whether any that may run is still here. Both functions are called on the workers. */
   boolean turn(LongPredicate mayRun, Slice slice) {
-    return turn(mayRun, slice, false);
+    return turn(mayRun, slice, false, List.of());
   }
 
-  /** A turn that {@code isBrief} ends as soon as it can once no quick program has work. */
-  boolean turn(LongPredicate mayRun, Slice slice, boolean isBrief) {
+  /**
+   * A turn that {@code isBrief} ends as soon as it can once no quick program has work.
+   *
+   * @param errands for the workers that get no program. Each must end soon after the turn does.
+   */
+  boolean turn(LongPredicate mayRun, Slice slice, boolean isBrief, List<IntConsumer> errands) {
     if (!isEmpty()) {
-      new Turn(mayRun, slice, isBrief).run();
+      new Turn(mayRun, slice, isBrief).run(errands);
     }
     hadWorkLeft = !isEmpty() && entries.keySet().longStream().anyMatch(mayRun);
     return hadWorkLeft;
@@ -229,7 +234,7 @@ final class RunQueue {
       this.slice = slice;
     }
 
-    void run() {
+    void run(List<IntConsumer> errands) {
       boolean isHurried = hasQuick();
       int wanted =
           Math.min(workers.count(), workers.tasksFor(size(), hadWorkLeft ? 1 : PROGRAMS_A_WORKER));
@@ -237,12 +242,20 @@ final class RunQueue {
       while (first.size() < wanted && handOut() instanceof Stint stint) {
         first.add(stint);
       }
-      isHurried |= first.size() == 1;
+      isHurried |= first.size() == 1 && errands.isEmpty();
       long share = isHurried ? QUICK_WORK_A_TURN : UNHURRIED_WORK_A_TURN;
       turnEndsAt =
           steadyMillis.getAsLong() + (isHurried ? QUICK_MILLIS_A_TURN : UNHURRIED_MILLIS_A_TURN);
       endSoonIfBrief();
-      workers.run(first.size(), (task, worker) -> work(first.get(task), share, worker));
+      workers.run(
+          first.size() + errands.size(),
+          (task, worker) -> {
+            if (task < first.size()) {
+              work(first.get(task), share, worker);
+            } else {
+              errands.get(task - first.size()).accept(worker);
+            }
+          });
       for (Entry entry : setAside) {
         entry.isOut = false;
         if (entry.isRemoved) {

@@ -36,6 +36,7 @@ final class ArrangedTable implements RowSource {
   private Arrangement arrangement;
   private int[] columns = {};
   private long skippedBefore = Long.MAX_VALUE;
+  private long lastSkip = Long.MAX_VALUE;
   private boolean leavesKeysOut;
 
   @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
@@ -78,7 +79,13 @@ final class ArrangedTable implements RowSource {
     return skippedBefore;
   }
 
+  /** The count of {@link Arrangement#appendsToAny} when that position was set. */
+  long lastSkip() {
+    return lastSkip;
+  }
+
   void setSkippedBefore(long position) {
+    lastSkip = arrangement.appendsToAny();
     skippedBefore = position;
   }
 

@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  * The first member to reach a row tests it, and each then sifts only the rows that have passed.
  *
  * <p>A witness stays a witness, so the verdicts of anti-joins last. So do those of joins that look
- * back. Any other holds only until some arrangement gains a row. The members may run on several
- * threads.
+ * back. Another join's serves a member that has skipped no row since, for a later partner finds the
+ * row by itself. The members may run on several threads.
  */
 final class FamilySift {
   private static final int PAGE_BITS = 12;
   private static final int PAGE_BYTES = 160 + (2 << PAGE_BITS) / Byte.SIZE;
 
-  /** Verdicts that do not last are wanted again only by the members that run in the same turn. */
-  private static final int MOST_FLEETING_PAGES = 256;
+  /** A lone member wants only the verdicts that other workers have reached just ahead of it. */
+  private static final int MOST_LONE_PAGES = 256;
 
   private final SiftFamilies families;
   private final Arrangement rows;
@@ -138,7 +138,7 @@ final class FamilySift {
     while (pages.size() > 1
         && (isShort
             || (pages.firstLongKey() + 1) << PAGE_BITS <= rows.tail()
-            || ((!verdictsLast || members < 2) && pages.size() >= MOST_FLEETING_PAGES))) {
+            || (members < 2 && pages.size() >= MOST_LONE_PAGES))) {
       pages.removeFirst();
       isShort = reweigh();
     }
@@ -172,7 +172,9 @@ final class FamilySift {
     private final List<List<BatchOperator>> operators;
     private final BitSet passed = new BitSet(1 << PAGE_BITS);
     private final BitSet discarded = new BitSet(1 << PAGE_BITS);
-    private long appends;
+
+    /** No verdict is older. */
+    private long appends = rows.appendsToAny();
 
     /** The guards have been applied to a range that ends here. */
     private long guardedTo;
@@ -188,8 +190,8 @@ final class FamilySift {
      * Fills the batch with rows of one segment that are not known to be discarded. Returns how far
      * it has looked.
      */
-    synchronized long select(RowBatch batch, long from, long to) {
-      if (!verdictsLast && appends != rows.appendsToAny()) {
+    synchronized long select(RowBatch batch, long from, long to, long lastSkip) {
+      if (!verdictsLast && appends < Math.min(lastSkip, rows.appendsToAny())) {
         appends = rows.appendsToAny();
         passed.clear();
         discarded.clear();

@@ -53,9 +53,14 @@ final class Sieve {
    * family rules out. Returns how far it has looked.
    */
   long select(RowBatch batch, long from, long to) {
+    return select(batch, from, to, Long.MAX_VALUE);
+  }
+
+  /** The same for a table whose {@link ArrangedTable#lastSkip} is known. */
+  long select(RowBatch batch, long from, long to, long lastSkip) {
     page = family == null ? null : family.pageAt(from, guards == null);
     if (page != null) {
-      return page.select(batch, from, to);
+      return page.select(batch, from, to, lastSkip);
     }
     if (guards == null) {
       return batch.selectRange(from, to);
@@ -65,7 +70,7 @@ final class Sieve {
     if (family != null && isDense) {
       page = family.pageAt(from, true);
     }
-    return page == null ? end : page.select(batch, from, to);
+    return page == null ? end : page.select(batch, from, to, lastSkip);
   }
 
   /** Leaves those of the batch's rows which pass some pipeline. It follows each {@link #select}. */

@@ -32,7 +32,8 @@ public final class SiftAhead {
 
   /** Before any arrangement changes. Several may run at once. */
   public void run(RowBatch batch, BooleanSupplier mustStop) {
-    for (long position = start; position < end && !mustStop.getAsBoolean(); ) {
+    for (long position = start;
+        position < end && !mustStop.getAsBoolean() && !family.isBusyAt(position); ) {
       position = siftBatch(batch, position);
     }
   }
@@ -40,7 +41,7 @@ public final class SiftAhead {
   /** Returns how far it has come. */
   long siftBatch(RowBatch batch, long from) {
     FamilySift.Page page = family.pageFor(from);
-    long next = page.select(batch, from, end);
+    long next = page.select(batch, from, end, 0);
     if (batch.rows.size > 0) {
       keepDue(batch);
       page.sift(batch);

@@ -233,7 +233,10 @@ final class TriggerCursor {
       if (chosen.isEmpty() && helpsFamily(batch, sieve, range)) {
         return 0;
       }
-      end = chosen.isPresent() ? chosen.getAsLong() : sieve.select(batch, position, range.end);
+      end =
+          chosen.isPresent()
+              ? chosen.getAsLong()
+              : sieve.select(batch, position, range.end, filter.lastSkip());
       int looked = range.listed == null ? (int) (end - position) : batch.rows.size;
       sifted = looked - keepBetween(batch, range.from, limit);
       sieve.sift(batch);
@@ -307,9 +310,9 @@ final class TriggerCursor {
     skipped.ifPresent(from -> ranges.add(new Range(range.start, range.end, from, range.listed)));
   }
 
-  /** Offers its next rows: a few more than it has got through since it was last asked. */
+  /** Offers its next rows: thrice as many as it has got through since it was last asked. */
   void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
-    long wanted = Math.min(mostRows, rowsSinceHelp + rowsSinceHelp / 4);
+    long wanted = Math.min(mostRows, 3 * rowsSinceHelp);
     rowsSinceHelp = 0;
     if (order != null || !(filter.sieveAt(position).denseFamily() instanceof FamilySift family)) {
       return;
@@ -358,7 +361,7 @@ final class TriggerCursor {
       long workBefore = batch.work;
       OptionalLong wasSkipped = skipped;
       Sieve sieve = filter.sieveAt(range.start);
-      long end = sieve.select(batch, range.start, range.end);
+      long end = sieve.select(batch, range.start, range.end, filter.lastSkip());
       var _ = keepBetween(batch, range.from, Time.FOR_EVER);
       skipped = wasSkipped;
       sieve.sift(batch);

@@ -131,6 +131,10 @@ final class TriggerFilter {
     return whole.guards();
   }
 
+  long lastSkip() {
+    return own.lastSkip();
+  }
+
   /** For a range of rows that begins at this position. */
   Sieve sieveAt(long position) {
     return position >= own.skippedBefore() ? backward : whole;
@@ -229,6 +233,8 @@ final class TriggerFilter {
       inner.filters.add(
           new Filter(Operator.GREATER_OR_EQUAL, partnerClock, new Constant(table.since())));
     }
+    // Symbols cost a second read, and most partners fail on their clocks.
+    inner.filters.sort(Comparator.comparing(filter -> filter.left().isSymbol()));
     // A variable that only the enclosing join binds must not be taken for the negation's own.
     return !lookup.negated() || (inner.isExact && given.containsAll(lookup.outer()))
         ? Optional.of(
