@@ -140,6 +140,13 @@ public final class RowIntake {
     return store.freeBytes();
   }
 
+  public long rowsOf(ProgramSet arrangements) {
+    return store.all().stream()
+        .filter(one -> arrangements.has(one.id))
+        .mapToLong(one -> one.rows.rows())
+        .sum();
+  }
+
   public boolean isAnyBehind() {
     return !frontier.backfilling().isEmpty();
   }

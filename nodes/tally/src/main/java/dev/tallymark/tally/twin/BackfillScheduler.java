@@ -70,7 +70,7 @@ final class BackfillScheduler {
                 context.place(),
                 context.frontier(),
                 context.frontier().rows(),
-                context.evaluations()::arePassingOnAClose),
+                context.evaluations()::areHurried),
             () -> ++lastNumber,
             turn);
   }

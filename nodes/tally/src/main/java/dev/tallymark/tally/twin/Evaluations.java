@@ -269,6 +269,11 @@ final class Evaluations {
     return clock.steadyMillis() < urgentSince + URGENT_MILLIS;
   }
 
+  /** The same, but for longer while live programs have yet to finish that close. */
+  boolean areHurried() {
+    return clock.steadyMillis() < urgentSince + (awake.hasQuick() ? 3 : 1) * URGENT_MILLIS;
+  }
+
   /** Whether the live programs have finished an urgent cut, which has yet to be stated. */
   boolean haveUrgentNews() {
     return hasUrgentCut && !awake.hasQuick();

@@ -55,6 +55,12 @@ final class RowPass implements BackfillFlow.Owner {
   /** Otherwise it takes this many times as much, since it is dear to wake the workers. */
   private static final int CALM_FACTOR = 4;
 
+  /** The larger an index of keys is, the more rows it takes to share its pages. */
+  private static final long ROWS_A_FACTOR = 1 << 21;
+
+  /** A close that comes meanwhile waits for up to a tenth of a second. */
+  private static final int LARGEST_FACTOR = 32;
+
   /** While room is short, a turn takes this part of the room that is left beyond the least. */
   private static final int ROOM_PART = 256;
 
@@ -66,7 +72,7 @@ final class RowPass implements BackfillFlow.Owner {
    */
   private static final long LEAD_MILLIS = 1_200_000;
 
-  private static final int MOST_MESSAGES_A_TURN = 256;
+  private static final int MOST_MESSAGES_A_TURN = 4_096;
 
   /** A depot that is heard, but sends nothing for so long, is no longer waited for. */
   private static final long STALL_MILLIS = 10_000;
@@ -245,7 +251,9 @@ final class RowPass implements BackfillFlow.Owner {
 
   private long bytesATurn() {
     long usual = (long) BYTES_A_WORKER * context.host.workers().count();
-    long most = context.isUrgent.getAsBoolean() ? usual : CALM_FACTOR * usual;
+    long factor =
+        Math.clamp(context.rows.rowsOf(members) / ROWS_A_FACTOR, CALM_FACTOR, LARGEST_FACTOR);
+    long most = context.isUrgent.getAsBoolean() ? usual : factor * usual;
     return context.rows.isShortOfRoom()
         ? Math.clamp((context.rows.freeBytes() - LEAST_ROOM_BYTES) / ROOM_PART, 1, most)
         : most;

@@ -262,13 +262,9 @@ public final class Arrangement {
     return nextRows;
   }
 
-  /** See {@link RowTable#readLinks}. */
-  void readLinks(long position, long[] into) {
-    table.readLinks(position, into);
-  }
-
-  long touchLink(long position) {
-    return table.touchLink(position);
+  /** See {@link RowTable#linkColumn}. */
+  int linkColumn() {
+    return table.linkColumn();
   }
 
   /** See {@link Segment#touch}. */

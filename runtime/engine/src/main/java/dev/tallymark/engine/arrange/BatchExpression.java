@@ -87,17 +87,12 @@ sealed interface BatchExpression {
     }
   }
 
-  /** A column of their partners. The reads do not depend on each other, so their misses overlap. */
+  /** A column of their partners. */
   record PartnerColumn(Arrangement arrangement, int column) implements BatchExpression {
     @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
       long[] values = batch.vector(depth);
-      for (int i = 0; i < selection.size; i++) {
-        values[i] = arrangement.touch(batch.partners[selection.slots[i]], column);
-      }
-      for (int i = 0; i < selection.size; i++) {
-        values[i] = arrangement.get(batch.partners[selection.slots[i]], column);
-      }
+      batch.readPartners(arrangement, column, selection, values);
       return values;
     }
 

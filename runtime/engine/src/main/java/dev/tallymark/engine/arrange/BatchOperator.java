@@ -115,12 +115,13 @@ sealed interface BatchOperator {
         batch.partners[slot] = batch.positions[slot];
       }
       for (int step = 0; step <= batch.limits.probeSteps() && walking.size > 0; step++) {
+        long[] clocks = batch.vector(3);
+        batch.readPartners(own, own.clockColumn(), walking, clocks);
+        batch.stepBack(own, walking);
         int kept = 0;
         for (int i = 0; i < walking.size; i++) {
           int slot = walking.slots[i];
-          long clock = own.get(batch.partners[slot], own.clockColumn());
-          lacking[slot] -= clock >= leastBySlot[slot] ? 1 : 0;
-          batch.partners[slot] = own.previous(batch.partners[slot]);
+          lacking[slot] -= clocks[i] >= leastBySlot[slot] ? 1 : 0;
           boolean goesOn = lacking[slot] > 0 && batch.partners[slot] >= own.tail();
           batch.settled[slot] = goesOn || lacking[slot] <= 0;
           walking.slots[kept] = slot;
@@ -128,9 +129,6 @@ sealed interface BatchOperator {
         }
         batch.work += walking.size;
         walking.size = kept;
-        for (int i = 0; i < kept; i++) {
-          batch.prefetched += own.touch(batch.partners[walking.slots[i]]);
-        }
       }
       selection.keepWhere(batch.settled, true);
     }
@@ -235,13 +233,13 @@ sealed interface BatchOperator {
 
     private void stepOn(RowBatch batch, boolean forward) {
       Selection searching = batch.searching;
-      for (int i = 0; i < searching.size && !forward; i++) {
-        batch.prefetched += searched.touchLink(batch.partners[searching.slots[i]]);
-      }
-      for (int i = 0; i < searching.size; i++) {
-        long partner = batch.partners[searching.slots[i]];
-        batch.partners[searching.slots[i]] =
-            forward ? searched.nextRows().after(partner) : searched.previous(partner);
+      if (forward) {
+        for (int i = 0; i < searching.size; i++) {
+          int slot = searching.slots[i];
+          batch.partners[slot] = searched.nextRows().after(batch.partners[slot]);
+        }
+      } else {
+        batch.stepBack(searched, searching);
       }
       dropExhausted(batch, searching);
     }

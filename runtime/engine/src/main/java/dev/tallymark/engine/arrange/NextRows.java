@@ -107,7 +107,7 @@ final class NextRows {
       Segment segment = rows.segmentAt(at);
       long[] back = new long[Math.clamp(segment.start() + segment.size() - at, 0, (int) (to - at))];
       if (back.length > 0) {
-        rows.readLinks(at, back);
+        segment.read(rows.linkColumn(), rows.rowOf(at), rows.rowOf(at) + back.length, back);
       }
       for (int i = 0; i < back.length; i++) {
         long previous = at + i - back[i];

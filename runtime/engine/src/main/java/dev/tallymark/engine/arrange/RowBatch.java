@@ -58,6 +58,7 @@ public final class RowBatch {
   final Selection searching;
   final Selection matching;
   final LookupCache lookups;
+
   final ConstantGuards.Marks marks = new ConstantGuards.Marks();
   final KeyProbe probe;
 
@@ -88,6 +89,7 @@ public final class RowBatch {
     this.limits = limits;
     this.outer = outer;
     lookups = outer == null ? new LookupCache() : outer.lookups;
+
     int capacity = limits.batchRows();
     rows = new Selection(capacity);
     untested = new Selection(capacity);
@@ -143,6 +145,28 @@ public final class RowBatch {
     }
     selectFirst(count);
     return next == listed.size() ? to : Math.min(to, base + listed.getInt(next));
+  }
+
+  /** One column of the partners of some slots. Their cache misses overlap. */
+  void readPartners(Arrangement searched, int column, Selection some, long[] into) {
+    long sum = 0;
+    for (int i = 0; i < some.size; i++) {
+      sum += searched.touch(partners[some.slots[i]], column);
+    }
+    prefetched += sum;
+    for (int i = 0; i < some.size; i++) {
+      into[i] = searched.get(partners[some.slots[i]], column);
+    }
+  }
+
+  /** Replaces the partners of some slots by the previous rows of their keys. */
+  void stepBack(Arrangement searched, Selection some) {
+    long[] distances = vector(0);
+    readPartners(searched, searched.linkColumn(), some, distances);
+    for (int i = 0; i < some.size; i++) {
+      int slot = some.slots[i];
+      partners[slot] = distances[i] == 0 ? Arrangement.NONE : partners[slot] - distances[i];
+    }
   }
 
   /** Notes in {@code passed} which of some rows pass a pipeline. All do if a term has no value. */

@@ -36,9 +36,24 @@ public record Block(StoredFile file, ByteBuffer memory, long salt, byte[] header
     int skipped = from % Lines.PAYLOAD_BYTES;
     for (int done = 0; done < length; line += Lines.BYTES, skipped = 0) {
       int part = Math.min(length - done, Lines.PAYLOAD_BYTES - skipped);
-      memory.get(line + skipped, into, at + done, part);
+      copy(line + skipped, into, at + done, part);
       check(line);
       done += part;
     }
+  }
+
+  /** A bulk read costs more than so few loads. */
+  private void copy(int from, byte[] into, int at, int length) {
+    if (length < Long.BYTES) {
+      for (int i = 0; i < length; i++) {
+        into[at + i] = memory.get(from + i);
+      }
+      return;
+    }
+    int last = length - Long.BYTES;
+    for (int i = 0; i < last; i += Long.BYTES) {
+      Lines.ARRAY_WORD.set(into, at + i, memory.getLong(from + i));
+    }
+    Lines.ARRAY_WORD.set(into, at + last, memory.getLong(from + last));
   }
 }

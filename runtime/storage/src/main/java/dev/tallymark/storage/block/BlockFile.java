@@ -58,6 +58,11 @@ public final class BlockFile implements AutoCloseable {
     directory.natural(block.length()).fixed(block.salt()).bytes(block.header());
   }
 
+  /** Of the blocks so far, with their headers. */
+  public long bytes() {
+    return writer.size() + directory.size();
+  }
+
   public StoredFile finish() {
     byte[] entries = directory.toBytes();
     long salt = Hashes.of(0, entries, 0, entries.length);

@@ -96,8 +96,11 @@ public final class PackedTexts {
     if (width <= 0) {
       return starts.touch(index);
     }
-    int line = firstLine + index * width / Lines.PAYLOAD_BYTES * Lines.BYTES;
-    return block.memory().getLong(line);
+    return touchLineOf(index * width) + touchLineOf((index + 1) * width - 1);
+  }
+
+  private long touchLineOf(int offset) {
+    return block.memory().getLong(firstLine + offset / Lines.PAYLOAD_BYTES * Lines.BYTES);
   }
 
   private int startOf(int index) {

@@ -111,14 +111,17 @@ public final class ClockIndex {
 
   private BlockSource blocksOf(List<? extends Iterator<Entry>> sources, long firstKept) {
     var merged = new MergedEntries(sources);
-    return () -> {
+    return file -> {
       var entries = new ArrayList<Entry>();
       while (entries.size() < limits.blockEntries() && merged.next() instanceof Entry entry) {
         if (entry.position >= firstKept) {
           entries.add(entry);
         }
       }
-      return entries.isEmpty() ? List.of() : List.of(pack(entries));
+      if (!entries.isEmpty()) {
+        file.accept(pack(entries));
+      }
+      return !entries.isEmpty();
     };
   }
 

@@ -13,9 +13,9 @@ public final class PieceKeys {
   /** By partition. */
   final int[] starts = new int[KeyIds.PARTITIONS + 2];
 
-  /** The key of each row lies at its span of the texts, and is not empty. */
-  public PieceKeys(long seed, byte[] texts, long[] spansByRow, int count) {
-    this.texts = texts;
+  /** The key of each row lies at its span of the source, and is not empty. */
+  public PieceKeys(long seed, byte[] source, long[] spansByRow, int count) {
+
     ids = new long[count];
     spans = new long[count];
     rows = new int[count];
@@ -23,7 +23,7 @@ public final class PieceKeys {
     long[] idsByRow = earlierStates;
     for (int row = 0; row < count; row++) {
       long span = spansByRow[row];
-      idsByRow[row] = KeyIds.firstOf(seed, texts, Spans.start(span), Spans.length(span));
+      idsByRow[row] = KeyIds.firstOf(seed, source, Spans.start(span), Spans.length(span));
       starts[KeyIds.partitionOf(idsByRow[row]) + 2]++;
     }
     for (int i = 1; i < starts.length; i++) {
@@ -35,6 +35,23 @@ public final class PieceKeys {
       spans[at] = spansByRow[row];
       rows[at] = row;
     }
+    texts = gatherTexts(source, spans);
+  }
+
+  /** Another core reads those of a partition, and should not have to load whole rows for them. */
+  private static byte[] gatherTexts(byte[] source, long[] spans) {
+    int bytes = 0;
+    for (long span : spans) {
+      bytes += Spans.length(span);
+    }
+    byte[] texts = new byte[bytes];
+    for (int i = 0, at = 0; i < spans.length; i++) {
+      int length = Spans.length(spans[i]);
+      Spans.copy(source, Spans.start(spans[i]), texts, at, length);
+      spans[i] = Spans.of(at, length);
+      at += length;
+    }
+    return texts;
   }
 
   public int size() {

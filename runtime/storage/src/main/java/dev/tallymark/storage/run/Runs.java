@@ -5,7 +5,6 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.block.BlockFile;
-import dev.tallymark.storage.block.BlockImage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,7 +70,7 @@ public final class Runs<B> {
 
   public void add(long start, long end, BlockSource source) {
     try (var output = new BlockFile(folder)) {
-      while (copySome(source, output) > 0) {}
+      while (source.step(output::add)) {}
       install(runs.size(), start, end, output.finish());
     }
     long credit = MERGED_PER_ADDED_BYTE * runs.getLast().file().bytes();
@@ -118,8 +117,10 @@ public final class Runs<B> {
   /** Returns how many bytes it wrote. */
   private long step() {
     Merge<B> merge = merges.getLast();
-    long written = copySome(merge.source, merge.output);
-    if (written == 0) {
+    long before = merge.output.bytes();
+    boolean hasMore = merge.source.step(merge.output::add);
+    long written = merge.output.bytes() - before;
+    if (!hasMore) {
       int first = indexOf(merge.inputs.getFirst());
       install(first, merge.start, merge.end, merge.output.finish());
       runs.subList(first + 1, first + 1 + merge.inputs.size()).clear();
@@ -127,15 +128,6 @@ public final class Runs<B> {
       merges.removeLast();
     }
     return written;
-  }
-
-  private static long copySome(BlockSource source, BlockFile output) {
-    long bytes = 0;
-    for (BlockImage block : source.next()) {
-      output.add(block);
-      bytes += block.length() + block.header().length;
-    }
-    return bytes;
   }
 
   private void install(int index, long start, long end, StoredFile file) {

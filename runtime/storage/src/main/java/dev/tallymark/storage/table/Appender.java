@@ -8,6 +8,8 @@ import dev.tallymark.storage.key.NewKeys;
 import dev.tallymark.storage.key.PieceKeys;
 import dev.tallymark.storage.row.BufferedSegment;
 import dev.tallymark.storage.row.Segments;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Appender {
   private static final int PROBED_KEYS = 128;
+
+  /** Every partition visits every piece, so smaller ones are joined. */
+  private static final int PIECE_BYTES = 48 << 10;
 
   /** Less than any row takes. It only guesses whether some bytes are worth several cores. */
   private static final int LEAST_ROW_BYTES = 16;
@@ -59,8 +64,9 @@ final class Appender {
   LongSummaryStatistics append(
       List<byte[]> encoded, long bytes, Function<byte[], NewRows> decoder) {
     Workers cores = bytes / LEAST_ROW_BYTES < limits.parallelRows() ? Workers.ALONE : workers;
-    var pieces = new Piece[encoded.size()];
-    cores.run(pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(encoded.get(i))));
+    List<List<byte[]>> groups = groupsOf(encoded, Math.min(PIECE_BYTES, bytes / cores.count()));
+    var pieces = new Piece[groups.size()];
+    cores.run(pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(joined(groups.get(i)))));
     var clocks = new LongSummaryStatistics();
     for (Piece piece : pieces) {
       piece.firstPosition = segments.head() + clocks.getCount();
@@ -74,6 +80,28 @@ final class Appender {
       indexHotRows(piece);
     }
     return clocks;
+  }
+
+  /** Each but the last has at least so many bytes. */
+  private static List<List<byte[]>> groupsOf(List<byte[]> encoded, long leastBytes) {
+    var groups = new ArrayList<List<byte[]>>();
+    for (int first = 0, end = 0; first < encoded.size(); first = end) {
+      long bytes = 0;
+      do {
+        bytes += encoded.get(end++).length;
+      } while (end < encoded.size() && bytes < leastBytes);
+      groups.add(encoded.subList(first, end));
+    }
+    return groups;
+  }
+
+  private static byte[] joined(List<byte[]> some) {
+    if (some.size() == 1) {
+      return some.getFirst();
+    }
+    byte[] all = new byte[some.stream().mapToInt(one -> one.length).sum()];
+    some.forEach(ByteBuffer.wrap(all)::put);
+    return all;
   }
 
   private Piece pieceOf(NewRows rows) {

@@ -131,10 +131,14 @@ public final class RowTable {
    */
   public long append(
       List<byte[]> pieces, Function<byte[], NewRows> decoder, LongConsumer listener) {
+    // The keys of a batch are searched in order, so a larger one shares more of a large index's
+    // pages.
+    long mostBytes =
+        Math.clamp(segments.rows() / 4, limits.bufferBytes() / 8, limits.bufferBytes());
     long latest = Long.MIN_VALUE;
     for (int first = 0, end = 0; first < pieces.size(); first = end) {
       long bytes = 0;
-      while (end < pieces.size() && bytes < limits.bufferBytes() / 8) {
+      while (end < pieces.size() && bytes < mostBytes) {
         bytes += pieces.get(end++).length;
       }
       long position = segments.head();
@@ -220,10 +224,9 @@ public final class RowTable {
     return distance == 0 ? KeyIds.NONE : position - distance;
   }
 
-  /** For consecutive rows of one segment, the distances to their previous ones, or zero. */
-  public void readLinks(long position, long[] into) {
-    int row = segments.rowOf(position);
-    segments.at(position).read(linkColumn, row, row + into.length, into);
+  /** It has the distance to the previous row of the same key, or zero. */
+  public int linkColumn() {
+    return linkColumn;
   }
 
   /** Loads the clock and the link of a row ahead of their use. The result means nothing. */
@@ -231,11 +234,6 @@ public final class RowTable {
     Segment segment = segments.at(position);
     int row = segments.rowOf(position);
     return segment.touch(row, clockColumn) + segment.touch(row, linkColumn);
-  }
-
-  /** The same for its link alone. */
-  public long touchLink(long position) {
-    return segments.at(position).touch(segments.rowOf(position), linkColumn);
   }
 
   void indexByClock(long key, long position) {
