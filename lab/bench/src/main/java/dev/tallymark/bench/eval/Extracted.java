@@ -130,9 +130,7 @@ final class Extracted {
     List<Out> rows = arrangements.stream().map(_ -> new Out()).toList();
     int[] counts = new int[rows.size()];
     List<RowMatcher> matchers =
-        arrangements.stream()
-            .map(one -> new RowMatcher(one.selection().filters(), column -> column))
-            .toList();
+        arrangements.stream().map(one -> RowMatcher.ofFacts(one.selection().filters())).toList();
     for (Fact fact : facts) {
       List<Object> values = fact.values();
       byte[] encoded = Values.encode(values);

@@ -6,7 +6,6 @@ import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.query.Substring;
 import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.seal.Out;
@@ -105,12 +104,7 @@ final class LocatedFact {
 
   /** Whether that part of the symbol in the flag's column is this text. */
   boolean has(ValueFlag flag, byte[] text) {
-    int first = starts[flag.column()];
-    int end = starts[flag.column() + 1];
-    Substring part =
-        Substring.of(
-            bytes, end - Values.symbolLength(bytes, first), end, flag.start(), flag.length());
-    return Arrays.equals(bytes, part.from(), part.to(), text, 0, text.length);
+    return RowMatcher.holds(flag, text, bytes, starts);
   }
 
   int shardBy(int key, int shards) {

@@ -79,7 +79,7 @@ final class RowProjection implements Selector {
       if (isAlwaysRead(position)) {
         return value;
       }
-      RowMatcher readers = RowMatcher.reading(position, filters, column -> column);
+      RowMatcher readers = RowMatcher.ofFacts(Filter.reading(position, filters));
       return (fact, out) -> (fact.stored().passes(readers, 0) ? value : blank).write(fact, out);
     }
   }
@@ -114,7 +114,7 @@ final class RowProjection implements Selector {
         description.filters.stream()
                 .anyMatch(one -> one.equalities().isEmpty() && one.since() == Time.NEVER)
             ? null
-            : new RowMatcher(description.filters, column -> column);
+            : RowMatcher.ofFacts(description.filters);
     writers = writersOf(description, columns).toArray(Writer[]::new);
   }
 
@@ -130,6 +130,7 @@ final class RowProjection implements Selector {
     filters.forEach(filter -> common.retainAll(filter.equalities()));
     List<Guard.Among> conditions =
         common.stream()
+            .filter(test -> !(test.value() instanceof ValueFlag))
             .map(test -> new Guard.Among(test.column(), Guard.hashOf(test.value())))
             .toList();
     return new Guard(List.of(new Guard.Alternative(stream, conditions, List.of())));

@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
-import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -52,13 +51,11 @@ final class ArrangementChoice {
    * @param earliestKept the depots are sure to have the facts from this time on
    */
   SharedArrangement choose(
-      ArrangedRead read, long since, List<ArrangementSpec> siblings, long earliestKept) {
-
-    var filter = new Filter(Equality.of(read.spec()), since);
+      ArrangedRead read, Demand own, List<TableRows> siblings, long earliestKept) {
     List<SharedArrangement> kin =
         StreamKey.group(store.all()).getOrDefault(StreamKey.of(read.spec()), List.of());
-    return existing(kin, read, filter)
-        .orElseGet(() -> widen(kin, read, filter, siblings, earliestKept));
+    return existing(kin, read, own.filterIn(read.spec()))
+        .orElseGet(() -> widen(kin, read, own, siblings, earliestKept));
   }
 
   /** One that has caught up is best, since the reader is then live at once. */
@@ -96,9 +93,10 @@ final class ArrangementChoice {
   private SharedArrangement widen(
       List<SharedArrangement> kin,
       ArrangedRead read,
-      Filter filter,
-      List<ArrangementSpec> siblings,
+      Demand own,
+      List<TableRows> siblings,
       long earliestKept) {
+    Filter filter = own.filterIn(read.spec());
     long patience = patienceFor(filter.since());
     SharedArrangement open =
         kin.stream()
@@ -116,9 +114,10 @@ final class ArrangementChoice {
     List<SharedArrangement> replaced = isAside ? List.of() : kin;
     long since = Math.min(filter.since(), eldersSince(replaced, filter, earliestKept));
     List<Demand> demands = new ArrayList<>();
-    tablesOfSameRows(read, siblings, replaced).forEach(one -> demands.add(new Demand(one, since)));
+    tablesOfSameRows(own.table(), siblings, replaced)
+        .forEach(one -> demands.add(new Demand(one, since)));
     SharedArrangement chosen =
-        open != null && demands.stream().map(Demand::table).allMatch(open.spec()::covers)
+        open != null && demands.stream().map(Demand::spec).allMatch(open.spec()::covers)
             ? open
             : create(demands, open);
     chosen.supply.isAside = isAside;
@@ -133,7 +132,7 @@ final class ArrangementChoice {
       demands.addAll(narrowerDemands(replaced, read, since, earliestKept));
     }
     for (Demand demand : demands) {
-      if (chosen.spec().covers(demand.table())) {
+      if (chosen.spec().covers(demand.spec())) {
         chosen.supply.add(demand);
         chosen.floor = Math.min(chosen.floor, demand.since());
       }
@@ -161,9 +160,9 @@ final class ArrangementChoice {
   /** It has room for the values of these tables, and takes the place of the open one. */
   private SharedArrangement create(List<Demand> demands, @Nullable SharedArrangement open) {
     Demand first = demands.getFirst();
-    ArrangementSpec spec = unguarded(first.table());
+    ArrangementSpec spec = unguarded(first.spec());
     spec = open == null ? spec : spec.withColumnsOf(open.supply.values());
-    spec = demands.stream().map(Demand::table).reduce(spec, ArrangementSpec::withColumnsOf);
+    spec = demands.stream().map(Demand::spec).reduce(spec, ArrangementSpec::withColumnsOf);
     SharedArrangement created = store.create(spec, first.since());
     if (open == null) {
       created.supply = new Supply(spec, List.of(first));
@@ -199,13 +198,13 @@ final class ArrangementChoice {
    * Its own comes first. With their values, the other readers of the same rows can move to it. No
    * others count (I1).
    */
-  private static Stream<ArrangementSpec> tablesOfSameRows(
-      ArrangedRead read, List<ArrangementSpec> siblings, List<SharedArrangement> kin) {
-    Stream<ArrangementSpec> others =
-        kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.input.read().spec());
-    return Stream.of(Stream.of(read.spec()), siblings.stream(), others)
+  private static Stream<TableRows> tablesOfSameRows(
+      TableRows own, List<TableRows> siblings, List<SharedArrangement> kin) {
+    Stream<TableRows> others =
+        kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.table);
+    return Stream.of(Stream.of(own), siblings.stream(), others)
         .flatMap(tables -> tables)
-        .filter(read.spec()::hasSameRows)
+        .filter(own::hasSameRows)
         .distinct();
   }
 
@@ -222,7 +221,7 @@ final class ArrangementChoice {
         .filter(one -> one.floor < since && mayGoTogether(one.floor, since))
         .flatMap(one -> one.readers.stream())
         .filter(reader -> !reader.equalities.isEmpty() && reader.windowMillis <= window)
-        .map(reader -> new Demand(reader.input.read().spec(), reader.floorForMoving()))
+        .map(reader -> new Demand(reader.table, reader.floorForMoving()))
         .filter(demand -> demand.since() >= earliestKept)
         .toList();
   }

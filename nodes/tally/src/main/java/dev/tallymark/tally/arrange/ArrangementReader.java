@@ -28,6 +28,7 @@ final class ArrangementReader {
   final ArrangedEngine engine;
   final ArrangedInput input;
   final InputOwner owner;
+  final TableRows table;
   final List<RowSelection.Equality> equalities;
   final long windowMillis;
   final int windowClass;
@@ -47,6 +48,7 @@ final class ArrangementReader {
       String author,
       ArrangedEngine engine,
       ArrangedInput input,
+      TableRows table,
       InputOwner owner,
       SharedArrangement current) {
     this.name = name;
@@ -55,7 +57,8 @@ final class ArrangementReader {
     this.input = input;
     this.owner = owner;
     this.current = current;
-    equalities = RowSelection.Equality.of(input.read().spec());
+    this.table = table;
+    equalities = table.equalities();
     windowMillis = input.read().windowMillis();
     windowClass = WindowClass.of(windowMillis);
     bytesBefore = -current.bytesReceived;

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
-import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
@@ -18,7 +19,6 @@ import dev.tallymark.node.DeployBurst;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.LaneShard;
-import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -167,12 +167,17 @@ public final class Arrangements {
       return new Socket(setup, engine -> engine);
     }
     var chosen = new HashMap<String, SharedArrangement>();
+    var tables = new HashMap<String, TableRows>();
     // The broadest tables choose first, since what they order may serve the others too.
     for (ArrangedRead read : reads.stream().sorted(BROADEST_FIRST).toList()) {
       var name = new ArrangementReader.Name(planned.id(), stage, read.relation());
+      var table = TableRows.of(setup.schema(), setup.stage(), read.relation(), read.spec());
+      tables.put(read.relation(), table);
       SharedArrangement one =
-          restoring ? store.get(requireNonNull(savedChoices.get(name))) : choose(planned, read);
-      requireNonNull(one).widenFor(read, RowSelection.Equality.of(read.spec()));
+          restoring
+              ? store.get(requireNonNull(savedChoices.get(name)))
+              : choose(planned, read, table);
+      requireNonNull(one).widenFor(read, table.equalities());
       chosen.put(read.relation(), one);
     }
     readersChanged = true;
@@ -197,6 +202,7 @@ public final class Arrangements {
                         planned.program().author(),
                         engine,
                         input,
+                        requireNonNull(tables.get(relation)),
                         owner,
                         requireNonNull(chosen.get(relation))));
           }
@@ -485,13 +491,19 @@ public final class Arrangements {
     return store.all();
   }
 
-  private SharedArrangement choose(Planned planned, ArrangedRead read) {
-    List<ArrangementSpec> siblings =
-        planned.plan().stages().stream()
-            .flatMap(stage -> stage.tables().stream())
-            .flatMap(table -> table.arranged().stream())
-            .toList();
-    return choice.choose(read, read.since(planned.program().since()), siblings, earliestKept);
+  private SharedArrangement choose(Planned planned, ArrangedRead read, TableRows own) {
+    Schema schema = planned.genesis().schema();
+    var siblings = new ArrayList<TableRows>();
+    for (Stage stage : planned.plan().stages()) {
+      for (Table table : stage.tables()) {
+        table
+            .arranged()
+            .ifPresent(
+                spec -> siblings.add(TableRows.of(schema, stage, table.relation().name(), spec)));
+      }
+    }
+    return choice.choose(
+        read, new Demand(own, read.since(planned.program().since())), siblings, earliestKept);
   }
 
   private void chooseSuccessors() {

@@ -41,11 +41,11 @@ final class RowCopy {
     Source(SharedArrangement from, List<Filter> own, List<Filter> earlier, Schema schema) {
       ArrangementSpec spec = from.spec();
       scan = new RowScan(from.rows);
-      wanted = new RowMatcher(own, spec.columns()::indexOf);
-      copiedElsewhere = new RowMatcher(earlier, spec.columns()::indexOf);
+      wanted = RowMatcher.ofRows(own, spec);
+      copiedElsewhere = RowMatcher.ofRows(earlier, spec);
       positions = target.spec().positionsIn(spec);
       reading = new RowMatcher[positions.length];
-      Arrays.setAll(reading, at -> RowMatcher.reading(at, own, spec.columns()::indexOf));
+      Arrays.setAll(reading, at -> RowMatcher.ofRows(Filter.reading(at, own), spec));
       clock = spec.clockIndex(schema);
       starts = new int[spec.width() + 1];
     }
@@ -103,7 +103,7 @@ final class RowCopy {
           .add(
               merges
                   ? new Filter(reader.equalities, since)
-                  : Filter.of(reader.input.read().spec(), since, spec));
+                  : new Demand(reader.table, since).filterIn(spec));
     }
     var selection = new RowSelection(filters.values().stream().flatMap(List::stream).toList());
     long floor = selection.filters().stream().mapToLong(Filter::since).min().orElseThrow();

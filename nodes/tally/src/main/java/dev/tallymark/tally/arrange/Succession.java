@@ -2,7 +2,6 @@ package dev.tallymark.tally.arrange;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.node.link.RowSelection.Equality;
 import java.util.ArrayList;
@@ -90,7 +89,7 @@ final class Succession {
     for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
       for (SharedArrangement one : kin) {
         List<ArrangementReader> own = requireNonNull(users.get(one));
-        Stream<ArrangementSpec> tables = own.stream().map(reader -> reader.input.read().spec());
+        Stream<TableRows> tables = own.stream().map(reader -> reader.table);
         RowSelection before = one.supply.selection();
         if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(tables)) {
           if (!one.supply.includes(before, one.floor)) {

@@ -62,10 +62,7 @@ final class Supply {
 
   /** The spec has all the values of each table. */
   Supply(ArrangementSpec spec, Collection<Demand> demands) {
-    this(
-        spec,
-        new RowSelection(
-            demands.stream().map(one -> Filter.of(one.table(), one.since(), spec)).toList()));
+    this(spec, new RowSelection(demands.stream().map(one -> one.filterIn(spec)).toList()));
   }
 
   RowSelection selection() {
@@ -81,20 +78,20 @@ final class Supply {
 
   void add(Demand demand) {
     Invariant.check(mayGrow(), "an arrangement gains no filter once a depot has been asked");
-    var filter = Filter.of(demand.table(), demand.since(), spec);
-    mayHaveBlanks |= !filter.unread().isEmpty() && !covers(demand.table(), filter.equalities());
+    Filter filter = demand.filterIn(spec);
+    mayHaveBlanks |= !filter.unread().isEmpty() && !covers(demand.spec(), filter.equalities());
     filters.add(filter);
     selection = null;
   }
 
   /** Keeps only the rows and values of these tables, and says whether that is less. */
-  boolean narrowTo(Stream<ArrangementSpec> tables) {
+  boolean narrowTo(Stream<TableRows> tables) {
     var needed =
         new Supply(
             spec,
             tables
                 .distinct()
-                .map(table -> new Demand(table, filters.since(Equality.of(table))))
+                .map(table -> new Demand(table, filters.since(table.equalities())))
                 .toList());
     if (needed.includes(selection(), Time.NEVER)) {
       return false;
@@ -124,7 +121,8 @@ final class Supply {
   boolean covers(ArrangementSpec table, List<Equality> equalities) {
     return filters.fewestTests(equalities).isPresent()
         && spec.covers(table)
-        && (!mayHaveBlanks || filters.includes(Filter.of(table, Time.FOR_EVER, spec)));
+        && (!mayHaveBlanks
+            || filters.includes(new Filter(equalities, Time.FOR_EVER, Filter.unread(table, spec))));
   }
 
   /** Not to be changed. */
@@ -143,7 +141,7 @@ final class Supply {
                         new Filter(
                             one.equalities(),
                             one.since(),
-                            Filter.of(without(one.unread()), one.since(), other).unread()))
+                            Filter.unread(without(one.unread()), other)))
                 .toList()));
   }
 

@@ -1,15 +1,20 @@
 package dev.tallymark.node.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.query.Substring;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
-import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +22,14 @@ import org.jspecify.annotations.Nullable;
  * columns that they test, however many constants there are. Any thread may use it.
  */
 public final class RowMatcher {
+  /** A flag that is worked out from a fact. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record FlagTest(ValueFlag flag, byte[] text) {}
+
   /** One filter, and the next with the same hash. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Constants(byte[][] values, long since, @Nullable Constants next) {}
+  private record Constants(
+      byte[][] values, FlagTest[] flags, long since, @Nullable Constants next) {}
 
   /** The filters that test the values at these positions. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -27,39 +37,50 @@ public final class RowMatcher {
 
   private final Shape[] shapes;
 
-  /** {@code positionOf} tells where a column of the stream is among the values. */
-  public RowMatcher(Collection<Filter> filters, IntUnaryOperator positionOf) {
-    var byColumns = new LinkedHashMap<List<Integer>, Shape>();
+  private RowMatcher(Collection<Filter> filters, @Nullable ArrangementSpec rows) {
+    var byPositions = new LinkedHashMap<List<Integer>, Shape>();
     for (Filter filter : filters) {
-      Shape shape =
-          byColumns.computeIfAbsent(
-              filter.equalities().stream().map(Equality::column).toList(),
-              columns ->
-                  new Shape(
-                      columns.stream().mapToInt(positionOf::applyAsInt).toArray(),
-                      new Long2ObjectOpenHashMap<>(1)));
-      byte[][] values =
-          filter.equalities().stream()
-              .map(test -> Values.encode(List.of(test.value())))
-              .toArray(byte[][]::new);
+      var positions = new IntArrayList();
+      var values = new ArrayList<byte[]>();
+      var flags = new ArrayList<FlagTest>();
       long hash = 0;
-      for (byte[] value : values) {
-        hash = combine(hash, value, 0, value.length);
+      for (Equality test : filter.equalities()) {
+        if (rows == null && test.value() instanceof ValueFlag flag) {
+          flags.add(new FlagTest(flag, flag.text().getBytes(UTF_8)));
+        } else {
+          positions.add(rows == null ? test.column() : test.positionIn(rows));
+          values.add(Values.encode(List.of(test.value() instanceof ValueFlag ? 1L : test.value())));
+          hash = combine(hash, values.getLast(), 0, values.getLast().length);
+        }
       }
-      shape.byHash.put(hash, new Constants(values, filter.since(), shape.byHash.get(hash)));
+      Shape shape =
+          byPositions.computeIfAbsent(
+              positions, _ -> new Shape(positions.toIntArray(), new Long2ObjectOpenHashMap<>(1)));
+      shape.byHash.put(
+          hash,
+          new Constants(
+              values.toArray(byte[][]::new),
+              flags.toArray(FlagTest[]::new),
+              filter.since(),
+              shape.byHash.get(hash)));
     }
-    shapes = byColumns.values().toArray(Shape[]::new);
+    shapes = byPositions.values().toArray(Shape[]::new);
   }
 
-  /** Passes the values of which some filter reads this position, whatever their clock. */
-  public static RowMatcher reading(
-      int position, Collection<Filter> filters, IntUnaryOperator positionOf) {
-    return new RowMatcher(
-        filters.stream()
-            .filter(filter -> !filter.unread().contains(position))
-            .map(filter -> new Filter(filter.equalities(), Time.NEVER))
-            .toList(),
-        positionOf);
+  public static RowMatcher ofFacts(Collection<Filter> filters) {
+    return new RowMatcher(filters, null);
+  }
+
+  public static RowMatcher ofRows(Collection<Filter> filters, ArrangementSpec spec) {
+    return new RowMatcher(filters, spec);
+  }
+
+  /** Whether that part of the symbol in the flag's column of a fact is this text. */
+  public static boolean holds(ValueFlag flag, byte[] text, byte[] fact, int[] starts) {
+    int end = starts[flag.column() + 1];
+    int first = end - Values.symbolLength(fact, starts[flag.column()]);
+    Substring part = Substring.of(fact, first, end, flag.start(), flag.length());
+    return Arrays.equals(fact, part.from(), part.to(), text, 0, text.length);
   }
 
   /** {@code starts} is as {@link Values#locate} fills it. */
@@ -70,12 +91,23 @@ public final class RowMatcher {
         hash = combine(hash, bytes, starts[position], starts[position + 1]);
       }
       for (Constants one = shape.byHash.get(hash); one != null; one = one.next) {
-        if (clock >= one.since && areEqual(one.values, shape.positions, bytes, starts)) {
+        if (clock >= one.since
+            && areEqual(one.values, shape.positions, bytes, starts)
+            && allHold(one.flags, bytes, starts)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private static boolean allHold(FlagTest[] tests, byte[] fact, int[] starts) {
+    for (FlagTest test : tests) {
+      if (!holds(test.flag, test.text, fact, starts)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean areEqual(byte[][] values, int[] positions, byte[] bytes, int[] starts) {

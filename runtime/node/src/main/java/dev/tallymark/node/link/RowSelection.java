@@ -1,6 +1,7 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Type;
@@ -8,6 +9,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,19 +25,46 @@ import java.util.stream.LongStream;
  * equalities the fact meets, and blanks in place of the others.
  */
 public record RowSelection(List<Filter> filters) {
-  /** A column of the stream must have a value, which is a {@code String} or a {@code Long}. */
+  /**
+   * A column of the stream must have a value, which is a {@code String} or a {@code Long}. If it is
+   * a {@link ValueFlag}, that must hold.
+   */
   public record Equality(int column, Object value) {
+    private static final int NUMBER = 0;
+    private static final int SYMBOL = 1;
+    private static final int FLAG = 2;
+
     public static List<Equality> of(ArrangementSpec spec) {
       return spec.guards().stream().map(one -> new Equality(one.column(), one.value())).toList();
     }
 
+    /** Where a row shows whether it holds. Negative if nowhere. */
+    int positionIn(ArrangementSpec spec) {
+      if (!(value instanceof ValueFlag flag)) {
+        return spec.columns().indexOf(column);
+      }
+      return spec.flags().contains(flag) ? spec.columns().size() + spec.flags().indexOf(flag) : -1;
+    }
+
     private void write(Out out) {
-      out.natural(column).flag(value instanceof String);
-      var _ = value instanceof String text ? out.text(text) : out.signed((Long) value);
+      out.natural(column);
+      switch (value) {
+        case String text -> out.octet(SYMBOL).text(text);
+        case ValueFlag flag ->
+            out.octet(FLAG).signed(flag.start()).signed(flag.length()).text(flag.text());
+        default -> out.octet(NUMBER).signed((Long) value);
+      }
     }
 
     private static Equality read(In in) {
-      return new Equality(in.index(), in.flag() ? in.text() : (Object) in.signed());
+      int column = in.index();
+      return switch (in.octet()) {
+        case NUMBER -> new Equality(column, in.signed());
+        case SYMBOL -> new Equality(column, in.text());
+        case FLAG ->
+            new Equality(column, new ValueFlag(column, in.signed(), in.signed(), in.text()));
+        default -> throw new In.Malformed("not a constant");
+      };
     }
   }
 
@@ -50,12 +79,20 @@ public record RowSelection(List<Filter> filters) {
       this(equalities, since, List.of());
     }
 
-    /** For a table, among the rows of an arrangement that has all its values. */
-    public static Filter of(ArrangementSpec table, long since, ArrangementSpec arrangement) {
+    /** What a table leaves unread, among the rows of an arrangement that has all its values. */
+    public static List<Integer> unread(ArrangementSpec table, ArrangementSpec arrangement) {
       var unread = new BitSet();
       unread.set(0, arrangement.width());
       IntStream.of(table.positionsIn(arrangement)).forEach(unread::clear);
-      return new Filter(Equality.of(table), since, unread.stream().boxed().toList());
+      return unread.stream().boxed().toList();
+    }
+
+    /** Those that read the value at a position. They pass facts of any clock. */
+    public static List<Filter> reading(int position, Collection<Filter> filters) {
+      return filters.stream()
+          .filter(filter -> !filter.unread.contains(position))
+          .map(filter -> new Filter(filter.equalities, Time.NEVER))
+          .toList();
     }
 
     private void write(Out out) {
@@ -121,9 +158,10 @@ public record RowSelection(List<Filter> filters) {
     int clock = spec.clockIndex(schema);
     for (Filter filter : filters) {
       for (Equality test : filter.equalities) {
-        if (!spec.columns().contains(test.column)
-            || filter.unread.contains(spec.columns().indexOf(test.column))
-            || columns.get(test.column).role() == Column.Role.BLINDED) {
+        if (test.positionIn(spec) < 0
+            || filter.unread.contains(test.positionIn(spec))
+            || (columns.get(test.column).role() == Column.Role.BLINDED)
+                != (test.value instanceof ValueFlag)) {
           return false;
         }
       }
