@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.place.Placement;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -23,7 +24,9 @@ import dev.tallymark.analyzer.rewrite.DropUnused;
 import dev.tallymark.analyzer.rewrite.LatestBefore;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.NecessaryCounts;
 import dev.tallymark.analyzer.rewrite.NegateZeroCounts;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.RecentInsertsInPlace;
@@ -102,9 +105,44 @@ public final class Planner {
             .toList();
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
     Draft plain = SplitMeans.apply(NegateZeroCounts.apply(aligned), names);
+    if (layout instanceof Layout.Fleet fleet && fleet.localWork().offloads()) {
+      Namespace trial = names.copy();
+      Draft sifted = NecessaryCounts.apply(plain, analysis, trial);
+      if (!sifted.clauses().equals(plain.clauses())) {
+        Result<Plan> plan = planWithPrivacy(sifted, analysis, layout, trial);
+        if (plan.value().filter(Planner::recomputesItsRanks).isPresent()) {
+          return plan;
+        }
+      }
+    }
+    return planWithPrivacy(plain, analysis, layout, names);
+  }
+
+  /** If not, an engine keeps all that a threshold counts. */
+  private static boolean recomputesItsRanks(Plan plan) {
+    return plan.stages().stream()
+        .allMatch(
+            stage ->
+                stage.strata().stream()
+                    .flatMap(List::stream)
+                    .filter(step -> step instanceof Step.Rank && !NumberFacts.isNumbering(step))
+                    .allMatch(
+                        rank ->
+                            stage.compactions().stream()
+                                .anyMatch(
+                                    one ->
+                                        one instanceof Compaction.Recomputed keyed
+                                            && keyed.tables().contains(rank.head().relation()))));
+  }
+
+  private static Result<Plan> planWithPrivacy(
+      Draft plain, Analysis analysis, Layout layout, Namespace names) {
     // One process has no depots to work for it, but it refuses what a fleet would refuse.
     return Privacy.enforce(
-            PartialAggregates.apply(plain, analysis, layout, names), analysis.needs(), names)
+            NumberFacts.apply(
+                PartialAggregates.apply(plain, analysis, layout, names), layout, names),
+            analysis.needs(),
+            names)
         .then(
             forDepots -> {
               Draft draft = layout instanceof Layout.OneProcess ? plain : forDepots;

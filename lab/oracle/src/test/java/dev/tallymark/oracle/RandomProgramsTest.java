@@ -87,16 +87,19 @@ class RandomProgramsTest {
   }
 
   @Test
-  void withExtremesAndThresholdsOnTheShards() {
+  void withTotalsExtremesAndThresholdsOnTheShards() {
+    List<String> shapes =
+        Stream.concat(Variants.SUMMARIES.stream(), Variants.TOTALS.stream()).toList();
     Campaign.run(
-        96,
+        8 * shapes.size(),
         seed ->
-            RandomCases.around(
-                Variants.member(
-                    Variants.SUMMARIES.get(Math.floorMod(seed / 2, Variants.SUMMARIES.size())),
-                    6,
-                    new SplittableRandom(seed)),
-                seed),
+            Variants.withPrivateTwins(
+                RandomCases.around(
+                    Variants.member(
+                        shapes.get(Math.floorMod(seed / 2, shapes.size())),
+                        6,
+                        new SplittableRandom(seed)),
+                    seed)),
         seed -> new Layout.Fleet(1 + Math.floorMod(seed, 2), LocalWork.ALL_ON_SHARDS));
   }
 

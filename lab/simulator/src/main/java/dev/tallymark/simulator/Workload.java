@@ -191,9 +191,13 @@ final class Workload {
     List<String> shapes =
         own.among(
             List.of(
-                Variants.LOCAL_JOINS, Variants.LOCAL_COUNTS, Variants.BY_KEYS, Variants.SUMMARIES));
+                Variants.LOCAL_JOINS,
+                Variants.LOCAL_COUNTS,
+                Variants.BY_KEYS,
+                Variants.SUMMARIES,
+                Variants.TOTALS));
     LocalWork where =
-        own.percent(30) || shapes.equals(Variants.SUMMARIES)
+        own.percent(30) || List.of(Variants.SUMMARIES, Variants.TOTALS).contains(shapes)
             ? LocalWork.ALL_ON_SHARDS
             : LocalWork.ON_SHARDS;
     var source =

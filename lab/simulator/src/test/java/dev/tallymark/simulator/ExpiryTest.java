@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
@@ -12,6 +13,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
@@ -201,6 +203,31 @@ class ExpiryTest {
     fleet.scan("P3", DEPOT, 101 * HOUR, "arrive");
     fleet.close(100 * HOUR, DEPOT);
     assertThat(log(OWNER).prefix(log(OWNER).length()).marks().getFirst().count()).isEqualTo(2);
+  }
+
+  @Test
+  void factsThatDifferOnlyInPrivateAreEachCountedOnceThoughTheyAreCarriedOn() {
+    String counting =
+        """
+          .decl scans(parcel: symbol, n: number) .output scans
+          scans(p, n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t <= u, u <= t + 1h }.""";
+    fleet.catalog.apply(
+        new Change.AddProgram("scans", counting, 0, true)
+            .with(ProgramOptions.DEFAULT.withLocalWork(LocalWork.ON_SHARDS)));
+    fleet.settle();
+    for (String signer : List.of("kim", "lee")) {
+      byte[] row = Values.encode(List.of("P1", DEPOT, 100 * HOUR, "r", "arrive", 0L, signer));
+      fleet.member(OWNER).call(node -> node.append(0, List.of(row), false, _ -> {}));
+      fleet.settle();
+    }
+    fleet.scan("P2", DEPOT, 1, "arrive");
+    age(5 * HOUR);
+    assertThat(log(OWNER).start()).isGreaterThanOrEqualTo(3);
+    wipe(fleet.member(OWNER));
+    age(20 * HOUR);
+    age(102 * HOUR);
+    assertThat(fleet.answers("t0", requireNonNull(fleet.catalog.fleet().programs().get("scans"))))
+        .contains(List.of("P1", 2L));
   }
 
   @Test

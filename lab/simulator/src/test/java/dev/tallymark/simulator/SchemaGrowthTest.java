@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
@@ -81,6 +83,22 @@ class SchemaGrowthTest {
 
     assertThat(fleet.answers("t0", before)).containsExactly(List.of(1L));
     assertThat(fleet.answers("t0", after)).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void norDoesOneThatCountsWholeFactsOnTheShards() {
+    Deployment before = deploy("before", COUNTED, StartPoint.BEGINNING, LocalWork.ALL_ON_SHARDS);
+    fleet.scan("P1", "d000", 5, "arrive");
+    grow();
+    Deployment after = deploy("after", COUNTED, StartPoint.BEGINNING, LocalWork.ALL_ON_SHARDS);
+    append("d000-a", SCAN, scan("P1", "side"));
+    append("d000-a", SCAN, scan("P2", "side"));
+    append("d000-a", SCAN, scan("P2", "main"));
+    append("d000-a", SCAN, List.of("P2", "d000", 5L, "r", "arrive", 0L, "another signer", "side"));
+    fleet.close(2 * HOUR, "d000", "d001");
+    assertThat(before.options().outline().orElseThrow().remainder()).isEmpty();
+    assertThat(fleet.answers("t0", before)).containsExactly(List.of(3L));
+    assertThat(fleet.answers("t0", after)).containsExactly(List.of(5L));
   }
 
   @Test
@@ -240,8 +258,14 @@ class SchemaGrowthTest {
   }
 
   private Deployment deploy(String name, String text, StartPoint start) {
+    return deploy(name, text, start, LocalWork.AT_DEPOTS);
+  }
+
+  private Deployment deploy(String name, String text, StartPoint start, LocalWork where) {
     CompiledProgram compiled =
-        CompiledProgram.compile(known.newest(), 2, new Source(name, text), start).orElseThrow();
+        CompiledProgram.compile(
+                known.newest(), new Layout.Fleet(2, where), new Source(name, text), start)
+            .orElseThrow();
     fleet.catalog.apply(new Change.AddProgram(name, text, 0, true).with(compiled));
     fleet.settle();
     return requireNonNull(fleet.catalog.fleet().programs().get(name));

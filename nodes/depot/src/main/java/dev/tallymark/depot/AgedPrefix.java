@@ -1,15 +1,21 @@
 package dev.tallymark.depot;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.depot.log.FactIdentity;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Finds the longest prefix of the log that is closed and no later than a time, a slice at a time.
@@ -27,6 +33,7 @@ final class AgedPrefix {
   private final long through;
   private final List<Long> facts;
   private final SortedMap<Integer, List<byte[]>> carried = new TreeMap<>();
+  private final Map<Integer, List<FactIdentity>> carriedIdentities = new HashMap<>();
   private long carriedWeight;
   private long end;
   private boolean worthwhile;
@@ -113,9 +120,13 @@ final class AgedPrefix {
   List<Entry> entries(long salt) {
     var entries = new ArrayList<Entry>();
     carried.forEach(
-        (stream, rows) ->
-            entries.add(
-                new Entry.Carried(new Entry.Facts(stream, FactBatch.of(rows).salted(salt)))));
+        (stream, rows) -> {
+          List<FactIdentity> identities = requireNonNull(carriedIdentities.get(stream));
+          entries.add(
+              new Entry.Carried(
+                  new Entry.Facts(
+                      stream, FactBatch.of(rows).salted(salt).identifiedAs(identities))));
+        });
     List<Long> forgotten = log.marks().stream().map(m -> Math.min(m.through(), through)).toList();
     entries.add(new Entry.Expire(end, through, forgotten, facts, !carried.isEmpty()));
     return entries;
@@ -156,7 +167,13 @@ final class AgedPrefix {
 
   private boolean takes(Entry.Facts entry, List<Mark> marks) {
     int stream = entry.stream();
-    List<byte[]> kept = entry.rows().stream().filter(row -> !isDue(stream, row, marks)).toList();
+    FactBatch rows = FactBatch.of(entry.rows());
+    List<Integer> undue =
+        IntStream.range(0, rows.size())
+            .filter(row -> !isDue(stream, rows.get(row), marks))
+            .boxed()
+            .toList();
+    List<byte[]> kept = undue.stream().map(rows::get).toList();
     if (kept.isEmpty()) {
       return true;
     }
@@ -169,6 +186,9 @@ final class AgedPrefix {
     }
     carriedWeight += Entries.weight(kept);
     carried.computeIfAbsent(stream, _ -> new ArrayList<>()).addAll(kept);
+    carriedIdentities
+        .computeIfAbsent(stream, _ -> new ArrayList<>())
+        .addAll(undue.stream().map(row -> rows.identity(end, row)).toList());
     return true;
   }
 

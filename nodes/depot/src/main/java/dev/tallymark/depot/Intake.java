@@ -78,12 +78,12 @@ final class Intake {
     }
     var entries = new ArrayList<Entry>();
     if (!fresh.isEmpty()) {
-      entries.add(new Entry.Facts(stream, rows.select(fresh).salted(secrets.nextLong())));
+      add(stream, rows.select(fresh), entries);
     }
     long recorded = floor == Time.FOR_EVER ? floor : Math.max(now, floor + 1);
     if (!freshLate.isEmpty()) {
       freshLate.replaceAll(row -> streams.stamped(companion, row, recorded));
-      entries.add(new Entry.Facts(companion, FactBatch.of(freshLate).salted(secrets.nextLong())));
+      add(companion, FactBatch.of(freshLate), entries);
     }
     List<Integer> tooLate =
         lateLines.stream().filter(line -> isTooLate(stream, rows.get(line), recorded)).toList();
@@ -96,6 +96,11 @@ final class Intake {
     return lateness.isPresent()
         && log.index().recorded(stream, row).orElse(nextStamp)
             > streams.clock(stream, row) + lateness.getAsLong();
+  }
+
+  private void add(int stream, FactBatch fresh, List<Entry> entries) {
+    FactBatch marked = log.index().withRepeatsMarked(stream, fresh, log.length() + entries.size());
+    entries.add(new Entry.Facts(stream, marked.salted(secrets.nextLong())));
   }
 
   private static List<Integer> numbers(BitSet lines) {

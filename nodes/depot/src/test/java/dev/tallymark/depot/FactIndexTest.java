@@ -1,14 +1,21 @@
 package dev.tallymark.depot;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.IndexLimits;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -36,6 +43,33 @@ class FactIndexTest {
       // From all facts in a few milliseconds to one in a second.
       exercise(round % 2 == 0 ? TINY : ROOMY, List.of(3, 200, 1_000_000).get(round % 3));
     }
+  }
+
+  @Test
+  void anIndexOfWholeRowsIsMadeAgainIfAStreamWithAPrivateColumnHasGrown() {
+    byte[] wide = Values.encode(List.of("P1", "d000", 5L, "kim", "side"));
+    // Without a private column, rows are still indexed as every row was up to format 5.
+    var old = new Log(disk, grown("signer: symbol"), new IndexLimits(1 << 20, 1, 1));
+    old.rename(1);
+    old.append(List.of(new Entry.Facts(Scans.SCAN, List.of(wide))));
+    old.index().catchUp();
+    byte[] checkpoint = Space.FACTS.key().octet(5).toBytes();
+    byte[] saved = requireNonNull(disk.get(checkpoint));
+    disk.write(new Batch().put(checkpoint, Arrays.copyOf(saved, saved.length - 1)));
+
+    assertThat(
+            new Log(disk, grown("signer: symbol private"), ROOMY).index().holds(Scans.SCAN, wide))
+        .isTrue();
+  }
+
+  private static Streams grown(String lastColumn) {
+    String founded =
+        ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, " + lastColumn;
+    var known =
+        new KnownSchema(Language.schema(new Source("schema.dl", founded + ")")).orElseThrow());
+    var next = new Source("schema.dl", founded + ", lane: symbol = \"main\")");
+    known.learn(known.changes().followedBy(next, known.newest()).orElseThrow());
+    return new Streams(known);
   }
 
   @Test

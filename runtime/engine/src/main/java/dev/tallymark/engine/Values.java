@@ -140,7 +140,7 @@ public final class Values {
   }
 
   /** Where the value that starts here ends. */
-  static int next(byte[] values, int start) {
+  public static int next(byte[] values, int start) {
     int first = values[start];
     if ((first & MORE) == 0) {
       return start + 1 + ((first & SYMBOL) == 0 ? 0 : first & LOW);

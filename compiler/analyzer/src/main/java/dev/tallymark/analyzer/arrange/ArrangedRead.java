@@ -95,7 +95,7 @@ public record ArrangedRead(
   /** The longest time for which a row is kept after its clock. */
   public long windowMillis() {
     if (count.isPresent()) {
-      return count.get().members().width();
+      return new Windows(count.get().question().window()).longest();
     }
     return retention.stream()
         .mapToLong(RetentionLag::millis)

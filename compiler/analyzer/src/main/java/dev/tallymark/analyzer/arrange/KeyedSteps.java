@@ -11,6 +11,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The steps of a {@link Compaction.Recomputed}, taken out of their stage to be run key by key.
@@ -103,6 +105,7 @@ public record KeyedSteps(Stage own, List<String> tables, long leastRows, boolean
     var least = new HashMap<String, Long>();
     var oneForEachRow = new HashSet<>(Set.of(source));
     var ranksOfRows = new HashSet<String>();
+    var soleSteps = new HashMap<String, Step>();
     for (List<Step> stratum : strata) {
       var found = new HashMap<String, Long>();
       for (Step step : stratum) {
@@ -122,6 +125,18 @@ public record KeyedSteps(Stage own, List<String> tables, long leastRows, boolean
 
       Step step = stratum.getFirst();
       List<Atom> atoms = Steps.atoms(step);
+      if (stratum.size() == 1) {
+        soleSteps.put(step.head().relation(), step);
+        if (step instanceof Step.Rank rank
+            && soleSteps.get(rank.members().relation()) instanceof Step.Join members
+            && Steps.atoms(members).stream()
+                .anyMatch(
+                    atom ->
+                        oneForEachRow.contains(atom.relation())
+                            && namesTheMember(atom, members, rank))) {
+          ranksOfRows.add(step.head().relation());
+        }
+      }
       if (stratum.size() == 1
           && atoms.size() == 1
           && oneForEachRow.contains(atoms.getFirst().relation())) {
@@ -133,6 +148,17 @@ public record KeyedSteps(Stage own, List<String> tables, long leastRows, boolean
       }
     }
     return least;
+  }
+
+  /** Whether the members of one group differ in what they take from this atom. */
+  private static boolean namesTheMember(Atom atom, Step.Join members, Step.Rank rank) {
+    List<Variable> group = Steps.group(rank);
+    List<Term> head = members.head().arguments();
+    return IntStream.range(0, head.size())
+        .allMatch(
+            column ->
+                group.contains(rank.members().arguments().get(column))
+                    || atom.arguments().contains(head.get(column)));
   }
 
   private static boolean leadOnlyToAnswers(Set<String> handed, List<Step> others, Stage stage) {

@@ -6,6 +6,8 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -32,8 +34,11 @@ public record ListedSymbols(
     List<String> written,
     List<TableColumn> columns,
     boolean isWhole) {
-  /** One column of those rows of a table that have the atom's symbols. */
-  public record TableColumn(Atom rows, int column) {}
+  /**
+   * One column of those rows of a table that have the atom's symbols, and pass tests of its
+   * variables.
+   */
+  public record TableColumn(Atom rows, int column, List<ListedSymbols> tests) {}
 
   private static final int MAX_TESTS = 4;
 
@@ -49,7 +54,38 @@ public record ListedSymbols(
         of(literal, body, usedOutside, schema, rulesOf).forEach(found::add);
       }
     }
-    return found;
+    var tests = new ArrayList<>(found);
+    for (Comparison test : ArrangedReads.comparisonsOf(body)) {
+      boolean turned = test.left() instanceof Term.Symbol;
+      if ((test.operator() == Operator.EQUAL || test.operator() == Operator.NOT_EQUAL)
+          && (turned ? test.right() : test.left()) instanceof Variable value
+          && (turned ? test.left() : test.right()) instanceof Term.Symbol(String symbol)) {
+        tests.add(
+            new ListedSymbols(
+                value, test.operator() == Operator.NOT_EQUAL, List.of(symbol), List.of(), true));
+      }
+    }
+    return found.stream().map(one -> one.isWhole ? one : one.narrowedBy(tests)).toList();
+  }
+
+  /** In {@code region(d, g), ours(g)}, only the depots of our regions pass. */
+  private ListedSymbols narrowedBy(List<ListedSymbols> tests) {
+    TableColumn source = columns.getFirst();
+    List<ListedSymbols> ofOthers =
+        tests.stream()
+            .filter(
+                test ->
+                    !test.value.equals(value)
+                        && source.rows.arguments().contains(test.value)
+                        && test.columns.stream().noneMatch(same -> same.rows.equals(source.rows)))
+            .limit(MAX_TESTS)
+            .toList();
+    return new ListedSymbols(
+        value,
+        false,
+        written,
+        List.of(new TableColumn(source.rows, source.column, ofOthers)),
+        false);
   }
 
   private static Stream<ListedSymbols> of(
@@ -120,7 +156,7 @@ public record ListedSymbols(
             && atom.arguments().contains(value)
             && others
                 == atom.arguments().stream().filter(Variable.class::isInstance).distinct().count()
-        ? Optional.of(new TableColumn(atom, atom.arguments().indexOf(value)))
+        ? Optional.of(new TableColumn(atom, atom.arguments().indexOf(value), List.of()))
         : Optional.empty();
   }
 

@@ -42,14 +42,20 @@ final class Refutations {
               new Comparison(test.operator().turned(), test.right(), test.left(), test.span()))) {
         Set<Variable> others = Variables.of(turned);
         others.remove(extreme.result());
-        if (risesWith(extreme.result(), turned.left())
+        boolean falls = fallsWith(extreme.result(), turned.left());
+        if ((falls || risesWith(extreme.result(), turned.left()))
             && !Variables.of(turned.right()).contains(extreme.result())
             && decide.candidate().arguments().containsAll(others)
-            && failure(extreme.fold(), turned.operator()).orElse(null) instanceof Operator failed) {
+            && failure(extreme.fold(), falls ? turned.operator().turned() : turned.operator())
+                    .orElse(null)
+                instanceof Operator failed) {
           return Optional.of(
               List.of(
                   new Comparison(
-                      failed, asTarget.apply(turned.left()), turned.right(), test.span())));
+                      falls ? failed.turned() : failed,
+                      asTarget.apply(turned.left()),
+                      turned.right(),
+                      test.span())));
         }
       }
     }
@@ -82,6 +88,14 @@ final class Refutations {
             && sum.sumsTimes()
             && sum.arguments().getFirst().equals(result)
             && !Variables.of(sum.arguments().getLast()).contains(result));
+  }
+
+  private static boolean fallsWith(Variable result, Term term) {
+    return term instanceof Term.Call difference
+        && difference.functor() == Functor.SUBTRACT
+        && difference.sumsTimes()
+        && difference.arguments().getLast().equals(result)
+        && !Variables.of(difference.arguments().getFirst()).contains(result);
   }
 
   /** True of a negation, and of a count that must be zero. */

@@ -1,34 +1,20 @@
 package dev.tallymark.analyzer.arrange;
 
-import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
-import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.language.core.Functor;
-import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -52,18 +38,7 @@ public record RowSummary(
     long enough,
     List<Term> least,
     List<Term> greatest) {
-  /** The functors of two signed integers that are evaluated a batch at a time. */
-  public static final Set<Functor> ARITHMETIC =
-      Set.of(
-          Functor.ADD,
-          Functor.SUBTRACT,
-          Functor.MULTIPLY,
-          Functor.DIVIDE,
-          Functor.MIN,
-          Functor.MAX,
-          Functor.BUCKET);
 
-  private static final int MAX_NODES = 64;
   private static final int MAX_TERMS = 32;
 
   /** Empty unless one step reads the table, and the stage summarizes what that selects. */
@@ -125,16 +100,16 @@ public record RowSummary(
         Substitution.by(
             column ->
                 terms.defined().apply(selection.head().arguments().get(columns.indexOf(column))));
-    inHead.terms(wanted.group()).forEach(terms::groupBy);
-    List<Term> least = terms.computedOrGroupedBy(inHead.terms(wanted.least()));
-    List<Term> greatest = terms.computedOrGroupedBy(inHead.terms(wanted.greatest()));
+    inHead.terms(wanted.group()).forEach(terms::addInputsOf);
+    List<Term> least = terms.computedOrElseInputs(inHead.terms(wanted.least()));
+    List<Term> greatest = terms.computedOrElseInputs(inHead.terms(wanted.greatest()));
     List<Term> member =
         wanted.enough() <= 1
             ? List.of()
             : inHead.terms(columns).stream()
                 .filter(
                     term ->
-                        !terms.group.contains(term)
+                        !terms.inputs.contains(term)
                             && (term.equals(terms.key) || terms.isComputed(term)))
                 .toList();
     var summary =
@@ -142,16 +117,16 @@ public record RowSummary(
             wanted.relation(),
             List.copyOf(terms.row),
             terms.filtersBeside(
-                Stream.of(terms.group, member, least, greatest)
+                Stream.of(terms.inputs, member, least, greatest)
                     .flatMap(Collection::stream)
                     .toList()),
-            List.copyOf(terms.group),
+            List.copyOf(terms.inputs),
             member,
             wanted.enough(),
             least,
             greatest);
-    return terms.group.contains(terms.key)
-            || terms.group.contains(terms.row.get(spec.clockIndex(schema)))
+    return terms.inputs.contains(terms.key)
+            || terms.inputs.contains(terms.row.get(spec.clockIndex(schema)))
             || summary.values().size() + summary.filters.size() > MAX_TERMS
         ? Optional.empty()
         : Optional.of(summary);
@@ -160,150 +135,5 @@ public record RowSummary(
   /** The group, the member, and the terms that are wanted least and greatest, in that order. */
   public List<Term> values() {
     return Stream.of(group, member, least, greatest).flatMap(List::stream).toList();
-  }
-
-  /**
-   * Sorts a selection's literals into definitions, filters, and those that only an engine can
-   * evaluate.
-   */
-  private static final class RowTerms {
-    final List<Variable> row = new ArrayList<>();
-    final Variable key;
-    final Set<Term> group = new LinkedHashSet<>();
-    private final List<Comparison> filters = new ArrayList<>();
-    private final Map<Variable, Term> definitions = new LinkedHashMap<>();
-
-    /** What an aggregate or a range binds, which an equality only tests. */
-    private final Set<Variable> results = new HashSet<>();
-
-    RowTerms(Atom atom, int keyIndex, List<Literal> others) {
-      for (Literal literal : others) {
-        switch (literal) {
-          case Aggregate aggregate -> results.add(aggregate.result());
-          case Literal.Range range -> results.add(range.value());
-          default -> {}
-        }
-      }
-      var left = new ArrayList<>(others);
-      for (Term argument : atom.arguments()) {
-        if (argument instanceof Variable variable && !row.contains(variable)) {
-          row.add(variable);
-        } else {
-          row.add(new Variable("column " + row.size(), argument.type()));
-          left.add(Literals.equal(row.getLast(), argument));
-        }
-      }
-      key = row.get(keyIndex);
-      while (left.removeIf(this::define)) {
-        // Each definition may make another possible.
-      }
-      for (Literal literal : defined().body(left)) {
-        if (literal instanceof Comparison test && isComputed(test)) {
-          filters.add(
-              new Comparison(
-                  test.operator(), plain(test.left()), plain(test.right()), test.span()));
-        } else {
-          groupBy(literal);
-        }
-      }
-    }
-
-    Substitution defined() {
-      return Substitution.of(definitions);
-    }
-
-    /**
-     * A definition fails where it has no value, so one that is not among these becomes a filter.
-     */
-    List<Comparison> filtersBeside(List<Term> evaluated) {
-      return Stream.concat(
-              filters.stream(),
-              definitions.values().stream()
-                  .filter(term -> term instanceof Term.Call && !evaluated.contains(term))
-                  .distinct()
-                  .map(term -> Literals.equal(term, term)))
-          .toList();
-    }
-
-    List<Term> computedOrGroupedBy(List<Term> targets) {
-      targets.stream().filter(target -> !isInteger(target)).forEach(this::groupBy);
-      return targets.stream().filter(this::isInteger).map(RowTerms::plain).toList();
-    }
-
-    /** Adds the largest parts of the term that are computed. */
-    void groupBy(Term term) {
-      if (row.contains(term) || (isComputed(term) && !Variables.of(term).isEmpty())) {
-        group.add(plain(term));
-      } else if (term instanceof Term.Call call) {
-        call.arguments().forEach(this::groupBy);
-      }
-    }
-
-    private void groupBy(Literal literal) {
-      switch (literal) {
-        case Atom atom -> atom.arguments().forEach(this::groupBy);
-        case Comparison test -> List.of(test.left(), test.right()).forEach(this::groupBy);
-        default -> Variables.of(literal).forEach(this::groupBy);
-      }
-    }
-
-    boolean isComputed(Term term) {
-      return switch (plain(term)) {
-        case Variable variable ->
-            row.contains(variable) && !variable.equals(key) && variable.type() != Type.FLOAT;
-        case Term.Call(Functor functor, List<Term> arguments, _) ->
-            ARITHMETIC.contains(functor)
-                && arguments.size() == 2
-                && arguments.stream().allMatch(this::isInteger)
-                && nodesOf(term) <= MAX_NODES;
-        case Term.Symbol _, Term.Numeric _ -> term.type() != Type.FLOAT;
-      };
-    }
-
-    private boolean isComputed(Comparison test) {
-      return switch (test.operator()) {
-        case EQUAL, NOT_EQUAL -> isComputed(test.left()) && isComputed(test.right());
-        case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
-            isInteger(test.left()) && isInteger(test.right());
-        default -> false;
-      };
-    }
-
-    private boolean isInteger(Term term) {
-      return Linear.isInteger(term.type()) && isComputed(term);
-    }
-
-    private boolean define(Literal literal) {
-      return literal instanceof Comparison(Operator operator, Term left, Term right, _)
-          && operator == Operator.EQUAL
-          && (define(left, right) || define(right, left));
-    }
-
-    private boolean define(Term name, Term term) {
-      Term value = defined().apply(term);
-      return name instanceof Variable variable
-          && !row.contains(variable)
-          && !results.contains(variable)
-          && isComputed(value)
-          && definitions.putIfAbsent(variable, plain(value)) == null;
-    }
-
-    /**
-     * Without the marks that say what an overflow means. A batch with one is left to the engine.
-     */
-    private static Term plain(Term term) {
-      if (!(term instanceof Term.Call(Functor functor, List<Term> arguments, Type type))) {
-        return term;
-      }
-      return functor == Functor.WAIT_TIME || functor == Functor.WRAPPING
-          ? plain(arguments.getFirst())
-          : new Term.Call(functor, arguments.stream().map(RowTerms::plain).toList(), type);
-    }
-
-    private static int nodesOf(Term term) {
-      return term instanceof Term.Call call
-          ? 1 + call.arguments().stream().mapToInt(RowTerms::nodesOf).sum()
-          : 1;
-    }
   }
 }

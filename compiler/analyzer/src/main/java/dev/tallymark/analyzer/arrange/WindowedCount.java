@@ -1,7 +1,7 @@
 package dev.tallymark.analyzer.arrange;
 
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
@@ -21,119 +22,99 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A count of the distinct keys of an arranged table, for each window of its clock and each value of
- * some other columns. One operator can make it from the arrangement, and then the engine needs no
- * set of what has been counted. It is handed one row of each group with the group's count, instead.
+ * A count or a sum of the distinct <i>members</i> that a rule selects from an arranged table, for
+ * each window of its clock and each group. Every member has its row's key, so one operator can tell
+ * repeats from the key's other rows, and the engine needs no set of them. It is handed one row of
+ * each group with the group's total, instead.
  *
- * @param depotColumn present if a count waits only for the depot in this column of its rows
- * @param filter present if the members have conditions. It sends a tuple for each row that meets
- *     them.
- * @param counted the table that receives those: the arranged table's columns, and then the count
+ * @param evaluator for a row that the operator cannot evaluate alone. It sends each member as
+ *     {@link Question#values} and the labels, and then each depot that the member's total waits
+ *     for, followed by the labels. <i>Labels</i> are the columns of a group that only an engine can
+ *     derive.
+ * @param counted the table that receives the totals: the arranged table's columns, the labels, and
+ *     the total
  * @param replaced the three steps that the engine would count with
  * @param replacement the step that derives the same results from {@code counted}
  */
 public record WindowedCount(
-    Members members,
-    OptionalInt depotColumn,
-    Optional<Stage> filter,
-    Table counted,
-    List<Step> replaced,
-    Step.Join replacement) {
-
-  /** A column of the arranged table must equal a constant, or must differ from it. */
-  public record Test(int column, boolean equal, Term constant) {}
+    Question question, Stage evaluator, Table counted, List<Step> replaced, Step.Join replacement) {
 
   /**
-   * Which rows are counted, and by what they are grouped.
+   * What is counted, in {@linkplain RowTerms computed terms} over the row.
    *
-   * @param hasConditions whether a row must also meet conditions that only an engine can evaluate
-   * @param groups the arranged table's columns that, with the window, make a group
-   * @param windowColumn where the rule's head has the window
+   * @param identity with the key, these tell the members of a group apart
+   * @param weight what a member adds to the total
+   * @param inputs present if the evaluator is needed: rows that agree in these have the same labels
+   *     and depots
+   * @param depot present if a total waits only for the depot that this names
    */
-  public record Members(
-      List<Test> tests,
-      boolean hasConditions,
-      List<Integer> groups,
-      long width,
-      int windowColumn) {}
-
-  /** No window ends beyond the range of a number, since clocks lie within this of zero too. */
-  private static final long WIDEST = 1L << 53;
+  public record Question(
+      List<Variable> row,
+      List<Comparison> filters,
+      Term.Call window,
+      List<Term> group,
+      List<Term> identity,
+      Term weight,
+      Optional<List<Term>> inputs,
+      Optional<Term> depot) {
+    /** The group, the identity and the weight. */
+    public List<Term> values() {
+      return Stream.of(group, identity, List.of(weight)).flatMap(List::stream).toList();
+    }
+  }
 
   /**
-   * Empty unless the rule selects rows of the arranged table by comparisons and static relations,
-   * and keeps their key, their window and some other columns.
+   * What the operator could make of a rule that selects members.
    *
-   * @param ofKey variables that the rule computes from the key alone
+   * @param columns for each of the head's, its computed term, or nothing for a label
+   * @param windows the head's columns that are windows of the clock
+   * @param isPlain whether it only copies columns, tests them against constants, and takes one
+   *     bucket
    */
-  public static Optional<Members> membersOf(
-      Step.Join rule, ArrangementSpec spec, Schema schema, List<Term> ofKey) {
-    if (!(rule.body().getFirst() instanceof Atom row)
-        || Variables.of(row).size()
-            != row.arguments().stream().filter(Variable.class::isInstance).count()) {
-      return Optional.empty();
-    }
-    List<Term> columns = row.arguments();
-    Term key = columns.get(spec.keyIndex());
-    Term clock = columns.get(spec.clockIndex(schema));
-    var tests = new ArrayList<Test>();
-    for (int column = 0; column < columns.size(); column++) {
-      if (!(columns.get(column) instanceof Variable)) {
-        tests.add(new Test(column, true, columns.get(column)));
-      }
-    }
-    Term window = null;
-    long width = 0;
-    boolean hasConditions = false;
-    for (Literal literal : rule.body().subList(1, rule.body().size())) {
-      if (!(literal instanceof Comparison(Operator operator, Term left, Term right, _))) {
-        if (!(literal instanceof Atom atom)
-            || schema.statics().stream()
-                .noneMatch(one -> one.name().equals(RunScope.relationOf(atom.relation())))) {
-          return Optional.empty();
-        }
-        hasConditions = true;
-      } else if (window == null
-          && operator == Operator.EQUAL
-          && !columns.contains(left)
-          && widthOf(right, clock) > 0) {
-        window = left;
-        width = widthOf(right, clock);
-      } else if ((operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
-          && columns.contains(left)
-          && left instanceof Variable
-          && !left.equals(key)
-          && isConstant(right)) {
-        tests.add(new Test(columns.indexOf(left), operator == Operator.EQUAL, right));
-      } else if (!ofKey.contains(left)) {
-        hasConditions = true;
-      }
-    }
-    var others = new ArrayList<>(rule.head().arguments());
-    others.removeAll(ofKey);
-    if (!(window instanceof Variable)
-        || !others.remove(window)
-        || !others.remove(key)
-        || !columns.containsAll(others)
-        || others.contains(key)) {
-      return Optional.empty();
-    }
-    return tests.stream()
-            .allMatch(test -> test.column != spec.keyIndex() && isConstant(test.constant))
-        ? Optional.of(
-            new Members(
-                tests,
-                hasConditions,
-                others.stream().map(columns::indexOf).toList(),
-                width,
-                rule.head().arguments().indexOf(window)))
-        : Optional.empty();
+  public record Members(List<Optional<Term>> columns, List<Integer> windows, boolean isPlain) {}
+
+  /** The rule's body begins with the arranged table, and reads nothing else that changes. */
+  public static Members membersOf(Step.Join rule, ArrangementSpec spec, Schema schema) {
+    RowTerms terms = termsOf(rule.body(), spec);
+    Variable clock = terms.row.get(spec.clockIndex(schema));
+    List<Optional<Term>> columns =
+        rule.head().arguments().stream().map(column -> computed(column, terms)).toList();
+    List<Integer> windows =
+        IntStream.range(0, columns.size())
+            .filter(
+                column ->
+                    columns.get(column).filter(term -> Windows.divides(term, clock)).isPresent())
+            .boxed()
+            .toList();
+    List<Term> values = columns.stream().flatMap(Optional::stream).toList();
+    boolean isPlain =
+        !terms.needsEngine
+            && !values.contains(clock)
+            && values.stream().filter(term -> !(term instanceof Variable)).count() == 1
+            && terms.filtersBeside(values).stream().allMatch(WindowedCount::testsAConstant);
+    return new Members(columns, windows, isPlain);
+  }
+
+  private static boolean testsAConstant(Comparison test) {
+    return (test.operator() == Operator.EQUAL || test.operator() == Operator.NOT_EQUAL)
+        && test.left() instanceof Variable
+        && Variables.of(test.right()).isEmpty();
+  }
+
+  private static RowTerms termsOf(List<Literal> body, ArrangementSpec spec) {
+    return new RowTerms((Atom) body.getFirst(), spec.keyIndex(), body.subList(1, body.size()));
+  }
+
+  private static Optional<Term> computed(Term column, RowTerms terms) {
+    return Optional.of(terms.defined().apply(column))
+        .filter(term -> terms.row.contains(term) || terms.isComputed(term));
   }
 
   /** Finds the steps that the planner makes for such a count. Any others are left to the engine. */
@@ -146,60 +127,148 @@ public record WindowedCount(
       return Optional.empty();
     }
     List<Step> counting = readersOf(rule.head().relation(), stage);
-    Optional<Step.Decide> decide =
-        counting.stream()
-            .filter(Step.Decide.class::isInstance)
-            .map(Step.Decide.class::cast)
-            .findFirst();
-    if (counting.size() != 2
-        || decide.isEmpty()
-        || !(decide.get().point() instanceof Literal.Aggregate count)) {
-      return Optional.empty();
-    }
-    Relation rows = arranged.relation();
-    var columns = new ArrayList<>(rows.columns());
-    columns.add(new Column("count", Type.NUMBER, Column.Role.PLAIN));
-    var relation = new Relation(rows.name() + "/counted", columns, rows.kind(), rows.span());
-    var row = new ArrayList<>(arranged.row());
-    row.add(count.result());
-
-    var arguments = new ArrayList<>(((Atom) rule.body().getFirst()).arguments());
-    arguments.add(count.result());
-    var body = new ArrayList<>(rule.body());
-    body.set(0, new Atom(relation.name(), arguments, rule.head().span()));
-    ArrangementSpec spec = arranged.arranged().orElseThrow();
-    int owner = schema.streams().get(spec.stream()).indexOf(Column.Role.OWNER);
-    OptionalInt depotColumn =
-        decide.get().need().getFirst() instanceof Wait.Close(_, Wait.One _, _)
-            ? OptionalInt.of(spec.columns().indexOf(owner))
-            : OptionalInt.empty();
-    return membersOf(rule, spec, schema, List.of(shard))
+    return counting.stream()
+        .filter(step -> counting.size() == 2 && step instanceof Step.Decide)
+        .findFirst()
         .map(
-            members ->
-                new WindowedCount(
-                    members,
-                    depotColumn,
-                    members.hasConditions()
-                        ? Optional.of(filter(rule, arranged, stage))
-                        : Optional.empty(),
-                    new Table(relation, true, row, arranged.complete(), List.of()),
-                    Stream.concat(Stream.of(rule), counting.stream()).toList(),
-                    new Step.Join(decide.get().head(), body)));
+            decide ->
+                new Recognized(arranged, stage, rule, (Step.Decide) decide, shard)
+                    .count(counting, schema));
   }
 
-  private static Stage filter(Step.Join rule, Table arranged, Stage stage) {
-    List<String> read = Steps.inputs(rule);
-    var tables =
-        new ArrayList<>(
-            List.of(new Table(arranged.relation(), true, List.of(), List.of(), List.of())));
-    for (Table table : stage.tables()) {
-      String name = table.relation().name();
-      if (!table.equals(arranged) && (read.contains(name) || name.equals(rule.head().relation()))) {
-        tables.add(new Table(table.relation(), false, List.of(), List.of(), List.of()));
+  /**
+   * The planner's steps: a rule that selects members and ends by finding their shard, and their
+   * aggregate.
+   */
+  private record Recognized(
+      Table arranged, Stage stage, Step.Join rule, Step.Decide decide, Variable shard) {
+    WindowedCount count(List<Step> counting, Schema schema) {
+      ArrangementSpec spec = arranged.arranged().orElseThrow();
+      RowTerms terms = termsOf(rule.body().subList(0, rule.body().size() - 1), spec);
+      var total = (Aggregate) decide.point();
+      var need = (Wait.Close) decide.need().getFirst();
+      Variable window = Variables.ofTerms(need.through()).iterator().next();
+      List<Variable> grouping =
+          total.outer().stream().filter(one -> !one.equals(shard) && !one.equals(window)).toList();
+      List<Variable> labels =
+          grouping.stream().filter(one -> computed(one, terms).isEmpty()).toList();
+      List<Variable> group = grouping.stream().filter(one -> !labels.contains(one)).toList();
+      List<Variable> identity =
+          total.over().stream().filter(one -> !one.equals(terms.key)).toList();
+      Term weight = total.target().orElse(new Term.Numeric(1, Type.NUMBER));
+      Substitution defined = terms.defined();
+      if (need.owners() instanceof Wait.Group owners) {
+        terms.needsEngine = true;
+        defined
+            .terms(total.outer().stream().filter(Variables.deep(owners.body())::contains).toList())
+            .forEach(terms::addInputsOf);
       }
+      var values = new ArrayList<Term>(group);
+      values.addAll(identity);
+      values.add(weight);
+      var question =
+          new Question(
+              List.copyOf(terms.row),
+              terms.filtersBeside(
+                  defined.terms(Stream.concat(values.stream(), Stream.of(window)).toList())),
+              (Term.Call) defined.apply(window),
+              defined.terms(group),
+              defined.terms(identity),
+              defined.apply(weight),
+              Optional.of(List.copyOf(terms.inputs)).filter(_ -> terms.needsEngine),
+              need.owners() instanceof Wait.One(Term depot)
+                  ? Optional.of(defined.apply(depot))
+                  : Optional.empty());
+      List<Variable> added = Stream.concat(labels.stream(), Stream.of(total.result())).toList();
+      Table counted = counted(added);
+      var body = new ArrayList<>(rule.body());
+      body.set(0, atom(counted.relation().name(), ((Atom) body.getFirst()).arguments(), added));
+      return new WindowedCount(
+          question,
+          evaluator(values, labels, need.owners()),
+          counted,
+          Stream.concat(Stream.of(rule), counting.stream()).toList(),
+          new Step.Join(decide.head(), body));
     }
-    return new Stage(
-        tables, List.of(List.of(rule)), List.of(new Send.Answer(rule.head().relation(), 0)), true);
+
+    private Table counted(List<Variable> added) {
+      Relation rows = arranged.relation();
+      var columns = new ArrayList<>(rows.columns());
+      var row = new ArrayList<>(arranged.row());
+      for (Variable variable : added) {
+        String name = variable.equals(added.getLast()) ? "count" : "label " + columns.size();
+        columns.add(new Column(name, variable.type(), Column.Role.PLAIN));
+        row.add(new Variable(name + "'", variable.type()));
+      }
+      return new Table(
+          new Relation(rows.name() + "/counted", columns, rows.kind(), rows.span()),
+          true,
+          row,
+          arranged.complete(),
+          List.of());
+    }
+
+    private Stage evaluator(List<Term> values, List<Variable> labels, Wait.Owners owners) {
+      String name = rule.head().relation();
+      var sent =
+          new ArrayList<Step>(List.of(new Step.Join(atom(name, values, labels), rule.body())));
+      if (owners instanceof Wait.Group group) {
+        var apart =
+            Substitution.by(
+                one ->
+                    decide.candidate().arguments().contains(one)
+                        ? one
+                        : new Variable(one.name() + " awaited", one.type()));
+        sent.add(
+            new Step.Join(
+                atom(name + "/awaited", List.of(apart.apply(group.depot())), labels),
+                Stream.concat(rule.body().stream(), apart.body(group.body()).stream()).toList()));
+      }
+      var read = new HashSet<String>();
+      sent.forEach(step -> read.addAll(Steps.inputs(step)));
+      var strata = new ArrayList<List<Step>>(sent.stream().map(List::of).toList());
+      for (List<Step> stratum : stage.strata().reversed()) {
+        if (stratum.stream().anyMatch(step -> read.contains(step.head().relation()))) {
+          strata.addFirst(stratum);
+          stratum.forEach(step -> read.addAll(Steps.inputs(step)));
+        }
+      }
+      List<Table> tables =
+          Stream.concat(
+                  stage.tables().stream()
+                      .map(Table::relation)
+                      .filter(one -> read.contains(one.name())),
+                  sent.stream().map(step -> relationOf(step.head())))
+              .map(
+                  one ->
+                      new Table(
+                          one, one.equals(arranged.relation()), List.of(), List.of(), List.of()))
+              .toList();
+      List<Send> sends =
+          sent.stream()
+              .<Send>map(step -> new Send.Answer(step.head().relation(), sent.indexOf(step)))
+              .toList();
+      return new Stage(tables, strata, sends, true);
+    }
+
+    private Atom atom(String relation, List<Term> first, List<Variable> last) {
+      return new Atom(
+          relation, Stream.concat(first.stream(), last.stream()).toList(), rule.head().span());
+    }
+
+    private static Relation relationOf(Atom head) {
+      return new Relation(
+          head.relation(),
+          head.arguments().stream()
+              .map(term -> new Column("value", term.type(), Column.Role.PLAIN))
+              .toList(),
+          new Relation.Derived(),
+          head.span());
+    }
+  }
+
+  public boolean waitsForEveryDepot() {
+    return question.depot.isEmpty() && evaluator.sends().size() == 1;
   }
 
   /** The stage as an engine runs it when the operator does this count. */
@@ -223,22 +292,5 @@ public record WindowedCount(
         .flatMap(List::stream)
         .filter(step -> Steps.inputs(step).contains(relation))
         .toList();
-  }
-
-  /** The width of the buckets that the term puts the clock in, or 0. */
-  private static long widthOf(Term term, Term clock) {
-    return term instanceof Term.Call(Functor functor, List<Term> arguments, _)
-            && functor == Functor.BUCKET
-            && clock instanceof Variable
-            && arguments.getFirst().equals(clock)
-            && arguments.getLast() instanceof Term.Numeric(long width, _)
-            && width <= WIDEST
-        ? width
-        : 0;
-  }
-
-  private static boolean isConstant(Term term) {
-    return term instanceof Term.Symbol
-        || (term instanceof Term.Numeric && term.type() != Type.FLOAT);
   }
 }

@@ -240,7 +240,9 @@ final class ArrangeInputs {
         inputs.stream()
             .filter(
                 input ->
-                    input.selection.isUsualKey(input.key) || input.selection.keepsMostGuardedRows())
+                    input.selection.isUsualKey(input.key)
+                        || (localWork == LocalWork.ON_SHARDS
+                            && input.selection.keepsMostGuardedRows()))
             .filter(input -> !input.selection.isPinned(input.key, localWork))
             .toList();
     List<Input> broad =
@@ -299,11 +301,7 @@ final class ArrangeInputs {
   private Arranged arrange(Input input, Optional<Integer> home) {
     ArrangementSpec spec = home.map(input.spec()::gatheredAt).orElse(input.spec());
     String relation = input.send.relation();
-    Step.Join rows =
-        input.selection.rows(
-            spec, input.selection.stream().name() + "/arranged", spanOf(relation, depots), names);
-    String table = rows.head().relation();
-    depots.steps.add(rows);
+    String table = input.selection.deriveRows(spec, spanOf(relation, depots), depots, names);
     depots.sends.remove(input.send);
     List<Integer> key = home.isPresent() ? List.of() : List.of(spec.keyIndex());
     depots.sends.add(new Send.ByKey(table, input.send.stage(), key, 0));

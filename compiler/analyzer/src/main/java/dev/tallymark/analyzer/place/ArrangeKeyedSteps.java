@@ -120,25 +120,53 @@ final class ArrangeKeyedSteps {
     List<Input> used = inputs.stream().filter(in -> tables.contains(in.send.relation())).toList();
     ArrangementSpec spec =
         used.stream().map(Input::spec).reduce(ArrangeKeyedSteps::covering).orElseThrow();
-    Input first = used.getFirst();
-    Step.Join rows =
-        first.selection.rows(
-            spec,
-            first.selection.stream().name() + "/arranged",
-            ArrangeInputs.spanOf(first.send.relation(), depots),
-            names);
-    String source = headOf(rows);
-    depots.steps.add(rows);
+    List<Input> numbered =
+        used.stream().filter(input -> input.selection.number().isPresent()).toList();
+    if (numbered.stream().map(input -> input.spec().columns()).distinct().count() > 1) {
+      return Optional.empty();
+    }
+    Input first = (numbered.isEmpty() ? used : numbered).getFirst();
+    String source =
+        first.selection.deriveRows(
+            spec, ArrangeInputs.spanOf(first.send.relation(), depots), depots, names);
     depots.sends.add(new Send.ByKey(source, first.send.stage(), List.of(spec.keyIndex()), 0));
     stage.received.add(source);
     for (Input input : used) {
       Atom whole = names.whole(input.send.relation());
+      leaveACopyToSearch(input, names);
       depots.sends.remove(input.send);
       stage.received.remove(whole.relation());
       stage.steps.add(new Step.Join(whole, input.selection.unfold(whole, source, spec, names)));
     }
     stage.compactions.add(new Compaction.Recomputed(source, List.copyOf(tables)));
     return Optional.of(new Arranged(kept.iterator().next(), source, spec));
+  }
+
+  /** Points go on reading the selection, under another name. It can then be arranged for them. */
+  private void leaveACopyToSearch(Input input, Namespace names) {
+    String relation = input.send.relation();
+    if (stage.steps.stream().anyMatch(step -> onlySearches(step, relation))) {
+      String copy = names.declareLike(relation + "/searched", relation);
+      depots.steps.add(Steps.copy(copy, relation, names));
+      depots.sends.add(
+          new Send.ByKey(copy, input.send.stage(), input.send.key(), input.send.home()));
+      stage.received.add(copy);
+      stage.steps.replaceAll(
+          step ->
+              onlySearches(step, relation)
+                  ? Steps.mapAtoms(
+                      step,
+                      atom -> atom.relation().equals(relation) ? Steps.renamed(atom, copy) : atom)
+                  : step);
+    }
+  }
+
+  /** Whether the step's point reads a plain input, which no step of this stage adds to. */
+  private boolean onlySearches(Step step, String table) {
+    return step instanceof Step.Decide decide
+        && !decide.candidate().relation().equals(table)
+        && Steps.inputs(step).contains(table)
+        && stepsOf(table).isEmpty();
   }
 
   /** Guesses a key column for every table that the inputs reach, and strikes out wrong guesses. */
@@ -225,7 +253,9 @@ final class ArrangeKeyedSteps {
       boolean searches = !(step instanceof Step.Join) || read.size() > 1;
       for (Atom atom : tables.contains(headOf(step)) ? List.<Atom>of() : read) {
         String table = atom.relation();
-        if (results.contains(table) ? searches && kept.contains(table) : tables.contains(table)) {
+        if (results.contains(table)
+            ? searches && kept.contains(table)
+            : tables.contains(table) && !onlySearches(step, table)) {
           return false;
         }
       }
@@ -246,7 +276,9 @@ final class ArrangeKeyedSteps {
         a.stream(),
         a.key(),
         a.withColumnsOf(b).columns(),
-        a.guards().stream().filter(b.guards()::contains).toList());
+        a.guards().stream().filter(b.guards()::contains).toList(),
+        a.home(),
+        a.withColumnsOf(b).flags());
   }
 
   private static String headOf(Step step) {

@@ -1,12 +1,11 @@
 package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.arrange.WindowedCount;
-import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
-import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.place.CountedTable.Part;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Send;
@@ -25,30 +24,35 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Changes keys last in a count of distinct parcels, such as those of each route and hour. Each
- * shard counts its own parcels from the arrangement that they are in anyway, and only the counts
- * travel to the shard of their group, where they are summed. That is exact, since no parcel is on
- * two shards.
+ * Changes keys last in a count or a sum over parcels or their facts, such as those of each route
+ * and hour. Each shard totals its own parcels from the arrangement that they are in anyway, and
+ * only these <i>shares</i> travel to the shard of their group, where they are summed. That is
+ * exact, since no parcel is on two shards.
  *
- * <p>It applies where the count waits for every depot, or for the one depot whose facts it counts.
- * A shard's share waits for the same, so no answer waits any longer.
+ * <p>A share waits for no close that its readers do not, so no answer waits any longer.
  */
 final class CountOnSubjectShards {
-  /** A received table of (subject, window, other columns), and where it has the first two. */
-  private record Counted(
-      Send.ByKey send, StreamSelection selection, int subject, int window, long width) {}
+  /**
+   * {@code finders} only find the groups that have tuples. Other readers need the tuples
+   * themselves.
+   */
+  private record Counted(CountedTable table, List<Step> finders, boolean hasOtherReaders) {}
 
   private final List<Outline> outlines;
   private final Outline depots;
   private final Namespace names;
   private final int shards;
-
   private final LocalWork localWork;
+  private final List<Arranged> arranged = new ArrayList<>();
 
   private CountOnSubjectShards(List<Outline> outlines, Layout.Fleet layout, Namespace names) {
     this.outlines = outlines;
@@ -62,266 +66,265 @@ final class CountOnSubjectShards {
   static List<Arranged> apply(
       List<Outline> outlines, Feeds feeds, Layout.Fleet layout, Namespace names) {
     var pass = new CountOnSubjectShards(outlines, layout, names);
-    if (layout.shards() > 1 && !pass.find(feeds).isEmpty()) {
+    if (pass.find(feeds).isEmpty()) {
+      return List.of();
+    }
+    if (layout.shards() > 1) {
       Outline.insertFirstStage(outlines);
     }
-    return pass.find(feeds).stream().map(pass::rewrite).toList();
+    pass.find(feeds).forEach(pass::rewrite);
+    return pass.arranged;
   }
 
   private List<Counted> find(Feeds feeds) {
     var found = new ArrayList<Counted>();
     for (Send send : depots.sends) {
       if (send instanceof Send.ByKey byKey && ArrangeInputs.comesOnlyFromDepots(byKey, outlines)) {
-        StreamSelection.of(send.relation(), depots.steps, feeds, names)
-            .filter(StreamSelection::worksOnTokens)
-            .flatMap(selection -> counted(byKey, selection))
-            .filter(this::isOnlyCounted)
-            .ifPresent(found::add);
+        List<Step> readers = readersOf(send.relation(), outlines.get(byKey.stage()));
+        List<Step> aggregates =
+            readers.stream()
+                .filter(
+                    step ->
+                        step instanceof Step.Decide decide
+                            && decide.point() instanceof Aggregate total
+                            && total.body().stream()
+                                    .filter(literal -> !feeds.fixed(literal))
+                                    .count()
+                                == 1)
+                .toList();
+        if (!aggregates.isEmpty()) {
+          CountedTable.of(
+                  byKey,
+                  StreamSelection.unionOf(send.relation(), depots.steps, feeds, names),
+                  aggregates,
+                  names)
+              .map(table -> withReaders(table, readers))
+              .filter(this::isWorthwhile)
+              .ifPresent(found::add);
+        }
       }
     }
     return found;
   }
 
-  private Optional<Counted> counted(Send.ByKey send, StreamSelection selection) {
-    int subject = selection.subjectInHead();
-    if (subject < 0
-        || selection.hasClock()
-        || selection.isPinned(subject, localWork)
-        || send.key().contains(subject)) {
-      return Optional.empty();
-    }
-    ArrangementSpec spec = selection.spec(subject);
-    Atom whole = names.whole(send.relation());
-    var rule = new Step.Join(whole, selection.unfold(whole, "", spec, names));
-    return WindowedCount.membersOf(rule, spec, names.schema(), List.of())
-        // Other conditions may spare the depots most rows, unless the shards were asked to do their
-        // work.
-        .filter(members -> !members.hasConditions() || localWork.offloads())
-        .map(
-            members ->
-                new Counted(send, selection, subject, members.windowColumn(), members.width()));
+  private Counted withReaders(CountedTable table, List<Step> readers) {
+    Outline stage = outlines.get(table.send().stage());
+    List<Step> finders =
+        readers.stream()
+            .filter(
+                step ->
+                    !isSentOn(step.head().relation(), stage)
+                        && table.findsGroups(
+                            step, readersOf(step.head().relation(), stage), wholeOf(table)))
+            .toList();
+    return new Counted(
+        table,
+        finders,
+        isSentOn(table.send().relation(), stage)
+            || finders.size() + table.totals().size() < readers.size());
   }
 
-  /** Whether the stage only counts the table's tuples, and finds the groups that have any. */
-  private boolean isOnlyCounted(Counted table) {
-    Outline stage = outlines.get(table.send.stage());
-    List<Step> readers = readersOf(table.send.relation(), stage);
-    return !readers.isEmpty()
-        && !isSentOn(table.send.relation(), stage)
-        && readers.stream()
-            .allMatch(step -> counts(step, table) || findsGroups(step, table, stage));
-  }
-
-  private boolean counts(Step step, Counted table) {
-    if (!(step instanceof Step.Decide decide)
-        || !(decide.point() instanceof Aggregate count)
-        || count.fold() != Literal.Fold.COUNT
-        || count.body().size() != 1
-        || !(count.body().getFirst() instanceof Atom atom)
-        || !atom.relation().equals(table.send.relation())
-        || decide.candidate().relation().equals(atom.relation())) {
-      return false;
-    }
-    Term subject = atom.arguments().get(table.subject);
-    Term window = atom.arguments().get(table.window);
-    var told = new ArrayList<Term>(count.over());
-    told.addAll(count.outer());
-    return count.over().contains(subject)
-        && Collections.frequency(atom.arguments(), subject) == 1
-        && told.containsAll(Variables.of(atom))
-        && count.outer().contains(window)
-        && decide.need().stream().anyMatch(wait -> coversWindow(wait, atom, table));
-  }
-
-  private static Atom countedBy(Step.Decide count) {
-    return Literals.atoms(count.point().body()).getFirst();
-  }
-
-  /** Whether some count of the table is decided before every depot has closed its window. */
-  private boolean isCountedByDepot(Counted table) {
-    return readersOf(table.send.relation(), outlines.get(table.send.stage())).stream()
-        .anyMatch(step -> step instanceof Step.Decide count && !waitsForEveryDepot(count, table));
-  }
-
-  private boolean waitsForEveryDepot(Step.Decide count, Counted table) {
-    return count.need().stream()
-        .anyMatch(
-            wait ->
-                wait instanceof Wait.Close(_, Wait.Every _, _)
-                    && coversWindow(wait, countedBy(count), table));
-  }
-
-  private boolean coversWindow(Wait wait, Atom counted, Counted table) {
-    Term window = counted.arguments().get(table.window);
-    Linear end = Linear.of(window).floor(table.width).plus(table.width - 1);
-    return wait instanceof Wait.Close(String stream, Wait.Owners owners, List<Term> through)
-        && (owners instanceof Wait.Every
-            || table
-                .selection
-                .ownerIn(counted.arguments())
-                .map(Wait.One::new)
-                .equals(Optional.of(owners)))
-        && stream.equals(table.selection.stream().name())
-        && through.stream().allMatch(time -> Order.atMost(end, Linear.of(time)));
+  /** Conditions may spare the depots most rows, unless the shards were asked to do their work. */
+  private boolean isWorthwhile(Counted counted) {
+    CountedTable table = counted.table;
+    return (!counted.hasOtherReaders || localWork == LocalWork.ALL_ON_SHARDS)
+        && table.groupColumns(wholeOf(table)).containsAll(table.send().key())
+        && table.parts().stream()
+            .allMatch(
+                part ->
+                    !part.selection().isPinned(table.subject(), localWork)
+                        && (localWork.offloads()
+                            || (part.members().isPlain() && part.spec().flags().isEmpty()))
+                        && table.totals().stream()
+                            .flatMap(total -> weightOf(total, table).stream())
+                            .allMatch(weight -> isComputed(weight, part, table)));
   }
 
   /**
-   * The groups come only with the counts, so nothing but a count of the same window may use them,
-   * and one that waits for a single depot only if they are that depot's.
+   * What each tuple adds to a total, over the table's own columns. Empty if the number of tuples
+   * tells that.
    */
-  private boolean findsGroups(Step step, Counted table, Outline stage) {
-    if (!(step instanceof Step.Join(Atom head, List<Literal> body))
-        || Literals.atoms(body).size() != 1
-        || !(body.getFirst() instanceof Atom atom)
-        || isSentOn(head.relation(), stage)) {
-      return false;
+  private Optional<Term> weightOf(Step.Decide total, CountedTable table) {
+    List<Term> counted = table.countedBy(total).arguments();
+    Atom whole = wholeOf(table);
+    return ((Aggregate) total.point())
+        .target()
+        .filter(
+            target ->
+                target.type() != Type.NUMBER
+                    || !table.groupColumns(whole).contains(counted.indexOf(target)))
+        .map(Substitution.by(variable -> whole.arguments().get(counted.indexOf(variable)))::apply);
+  }
+
+  private boolean isComputed(Term weight, Part part, CountedTable table) {
+    Atom whole = wholeOf(table);
+    var rule =
+        new Step.Join(
+            new Atom("", List.of(weight), whole.span()),
+            part.selection().unfold(whole, "", part.spec(), names));
+    return WindowedCount.membersOf(rule, part.spec(), names.schema())
+        .columns()
+        .getFirst()
+        .isPresent();
+  }
+
+  private void rewrite(Counted counted) {
+    CountedTable table = counted.table;
+    Outline summing = outlines.get(table.send().stage());
+    var sharesByWeight = new HashMap<Optional<Term>, String>();
+    Function<Optional<Term>, String> shares =
+        weight -> sharesByWeight.computeIfAbsent(weight, _ -> addShares(table, weight));
+    for (Step.Decide total : table.totals()) {
+      Collections.replaceAll(
+          summing.steps, total, summing(shares.apply(weightOf(total, table)), total, table));
     }
-    Term subject = atom.arguments().get(table.subject);
-    int window = head.arguments().indexOf(atom.arguments().get(table.window));
-    var elsewhere = Variables.of(body.subList(1, body.size()));
-    elsewhere.addAll(Variables.of(head));
-    return subject instanceof Variable
-        && !elsewhere.contains(subject)
-        && Collections.frequency(atom.arguments(), subject) == 1
-        && window >= 0
-        && readersOf(head.relation(), stage).stream()
-            .allMatch(
-                reader ->
-                    counts(reader, table)
-                        && reader instanceof Step.Decide decide
-                        && countedBy(decide)
-                            .arguments()
-                            .get(table.window)
-                            .equals(decide.candidate().arguments().get(window))
-                        && (waitsForEveryDepot(decide, table)
-                            || keepsDepot(atom, head, decide, table)));
+    for (Step finder : counted.finders) {
+      Collections.replaceAll(
+          summing.steps, finder, reading(shares.apply(Optional.empty()), finder, table));
+    }
+    if (!counted.hasOtherReaders) {
+      depots.sends.remove(table.send());
+      summing.received.remove(table.send().relation());
+    }
   }
 
-  /** Whether a count is of the depot from whose tuple {@code found} its group was derived. */
-  private static boolean keepsDepot(Atom found, Atom group, Step.Decide count, Counted table) {
-    Term from = table.selection.ownerIn(found.arguments()).orElseThrow();
-    Term counted = table.selection.ownerIn(countedBy(count).arguments()).orElseThrow();
-    int column = group.arguments().indexOf(from);
-    return column >= 0
-        ? count.candidate().arguments().get(column).equals(counted)
-        : from instanceof Term.Symbol && from.equals(counted);
-  }
-
-  private Arranged rewrite(Counted table) {
-    String relation = table.send.relation();
-    ArrangementSpec spec = table.selection.spec(table.subject);
-    Span span = ArrangeInputs.spanOf(relation, depots);
-    Step.Join rows =
-        table.selection.rows(spec, table.selection.stream().name() + "/arranged", span, names);
-    int first = shards > 1 ? 1 : table.send.stage();
-    depots.steps.add(rows);
-    depots.sends.remove(table.send);
-    depots.sends.add(new Send.ByKey(rows.head().relation(), first, List.of(spec.keyIndex()), 0));
-    outlines.get(first).received.add(rows.head().relation());
-
-    String shares = addShares(table, rows.head().relation(), spec, outlines.get(first), span);
-    Outline summing = outlines.get(table.send.stage());
-    summing.received.remove(relation);
-    summing.steps.replaceAll(step -> reading(shares, step, table));
+  /**
+   * Returns the table of the shards' totals, which has the columns of a group, a shard and its
+   * share.
+   */
+  private String addShares(CountedTable table, Optional<Term> weight) {
+    Send.ByKey send = table.send();
+    Atom whole = wholeOf(table);
+    List<Integer> group = table.groupColumns(whole);
+    var columns = new ArrayList<Variable>();
+    group.forEach(column -> columns.add((Variable) whole.arguments().get(column)));
+    columns.add(names.fresh("shard", Type.NUMBER));
+    columns.add(
+        names.fresh(
+            weight.isEmpty() ? "count" : "sum", weight.map(Term::type).orElse(Type.NUMBER)));
+    Atom shares =
+        names.declare(
+            send.relation() + "/shares",
+            columns,
+            List.of(whole),
+            ArrangeInputs.spanOf(send.relation(), depots));
+    int first = shards > 1 ? 1 : send.stage();
+    table.parts().forEach(part -> addPart(table, part, weight, shares, first));
     if (shards > 1) {
-      List<Integer> key =
-          table.send.key().stream().map(c -> c > table.subject ? c - 1 : c).toList();
       outlines
           .get(first)
           .sends
-          .add(new Send.ByKey(shares, table.send.stage(), key, table.send.home()));
-      summing.received.add(shares);
+          .add(
+              new Send.ByKey(
+                  shares.relation(),
+                  send.stage(),
+                  send.key().stream().map(group::indexOf).toList(),
+                  send.home()));
+      outlines.get(send.stage()).received.add(shares.relation());
     }
-    return new Arranged(relation, rows.head().relation(), spec);
-  }
-
-  /** Adds the steps that count one shard's subjects, and returns the table of their results. */
-  private String addShares(
-      Counted table, String rows, ArrangementSpec spec, Outline stage, Span span) {
-    String relation = table.send.relation();
-    Atom whole = names.whole(relation);
-    var subject = (Variable) whole.arguments().get(table.subject);
-    Variable shard = names.fresh("shard", Type.NUMBER);
-    var body = new ArrayList<>(table.selection.unfold(whole, rows, spec, names));
-    body.add(
-        Literals.equal(
-            shard,
-            new Term.Call(
-                Functor.SHARD_OF,
-                List.of(subject, new Term.Numeric(shards, Type.NUMBER)),
-                Type.NUMBER)));
-    var columns = new ArrayList<>(Variables.of(whole));
-    columns.add(shard);
-    Atom members = names.declare(relation + "/members", columns, List.of(whole), span);
-    stage.steps.add(new Step.Join(members, List.copyOf(body)));
-
-    columns.remove(subject);
-    Atom groups = names.declare(relation + "/groups", columns, List.of(whole), span);
-    stage.steps.add(new Step.Join(groups, List.of(members)));
-
-    Variable count = names.fresh("count", Type.NUMBER);
-    var point =
-        new Aggregate(
-            count,
-            Literal.Fold.COUNT,
-            Optional.empty(),
-            List.of(subject),
-            List.copyOf(columns),
-            List.of(members),
-            span);
-    Term end =
-        Linear.of(whole.arguments().get(table.window))
-            .floor(table.width)
-            .plus(table.width - 1)
-            .toTerm();
-    columns.add(count);
-    Atom shares = names.declare(relation + "/shares", columns, List.of(whole), span);
-    Wait.Owners owners =
-        isCountedByDepot(table)
-            ? new Wait.One(table.selection.ownerIn(whole.arguments()).orElseThrow())
-            : new Wait.Every();
-    var need = new Wait.Close(table.selection.stream().name(), owners, List.of(end));
-    stage.steps.add(
-        new Step.Decide(shares, groups, point, List.of(), List.of(need), Optional.empty()));
     return shares.relation();
   }
 
-  /** The step with the shards' shares in place of the table, and a sum in place of a count. */
-  private Step reading(String shares, Step step, Counted table) {
-    if (!Steps.inputs(step).contains(table.send.relation())) {
-      return step;
+  /** Adds the steps that total one shard's subjects. */
+  private void addPart(
+      CountedTable table, Part part, Optional<Term> weight, Atom shares, int first) {
+    String relation = table.send().relation();
+    Atom whole = wholeOf(table);
+    Span span = shares.span();
+    Outline stage = outlines.get(first);
+    String rows = part.selection().deriveRows(part.spec(), span, depots, names);
+    depots.sends.add(new Send.ByKey(rows, first, List.of(part.spec().keyIndex()), 0));
+    stage.received.add(rows);
+    arranged.add(new Arranged(relation, rows, part.spec()));
+
+    var group = new ArrayList<>(Variables.of(shares));
+    Variable share = group.removeLast();
+    var body = new ArrayList<>(part.selection().unfold(whole, rows, part.spec(), names));
+    Optional<Term> target =
+        weight.map(term -> term instanceof Variable ? term : names.fresh("weight", term.type()));
+    if (!target.equals(weight)) {
+      body.add(Literals.equal(target.orElseThrow(), weight.orElseThrow()));
     }
-    Variable shard = names.fresh("shard", Type.NUMBER);
-    Variable share = names.fresh("share", Type.NUMBER);
-    Step changed =
-        Steps.mapAtoms(
-            step,
-            atom -> {
-              if (!atom.relation().equals(table.send.relation())) {
-                return atom;
-              }
-              var arguments = new ArrayList<>(atom.arguments());
-              arguments.remove(table.subject);
-              arguments.addAll(List.of(shard, share));
-              return new Atom(shares, List.copyOf(arguments), atom.span());
-            });
-    if (!(changed instanceof Step.Decide decide)) {
-      return changed;
-    }
-    var count = (Aggregate) decide.point();
-    var over = new LinkedHashSet<>(count.over());
-    over.addAll(List.of(shard, share));
+    List<Term> ofShard =
+        List.of(whole.arguments().get(table.subject()), new Term.Numeric(shards, Type.NUMBER));
+    body.add(
+        Literals.equal(group.getLast(), new Term.Call(Functor.SHARD_OF, ofShard, Type.NUMBER)));
+    Set<Variable> member = Variables.of(whole);
+    member.addAll(Variables.ofTerms(target.stream().toList()));
+    member.add(group.getLast());
+    Atom members = names.declare(relation + "/members", member, List.of(whole), span);
+    stage.steps.add(new Step.Join(members, List.copyOf(body)));
+    Atom groups = names.declare(relation + "/groups", group, List.of(whole), span);
+    stage.steps.add(new Step.Join(groups, List.of(members)));
+
+    group.forEach(member::remove);
+    var point =
+        new Aggregate(
+            share,
+            weight.isEmpty() ? Literal.Fold.COUNT : Literal.Fold.SUM,
+            target,
+            List.copyOf(member),
+            List.copyOf(group),
+            List.of(members),
+            span);
+    var need =
+        new Wait.Close(
+            part.selection().stream().name(),
+            table.awaitedBy(part, whole).orElseThrow(),
+            List.of(table.endOf(whole.arguments().get(table.window()), part)));
+    stage.steps.add(
+        new Step.Decide(shares, groups, point, List.of(), List.of(need), Optional.empty()));
+  }
+
+  /** The step with the shards' shares in place of the table. */
+  private Step reading(String shares, Step step, CountedTable table) {
+    List<Variable> row = names.row(shares);
+    List<Variable> added =
+        List.of(names.fresh("shard", Type.NUMBER), names.fresh("share", row.getLast().type()));
+    List<Integer> group = table.groupColumns(wholeOf(table));
+    return Steps.mapAtoms(
+        step,
+        atom ->
+            atom.relation().equals(table.send().relation())
+                ? new Atom(
+                    shares,
+                    Stream.concat(group.stream().map(atom.arguments()::get), added.stream())
+                        .toList(),
+                    atom.span())
+                : atom);
+  }
+
+  private Step summing(String shares, Step.Decide total, CountedTable table) {
+    var decide = (Step.Decide) reading(shares, total, table);
+    var whole = (Aggregate) decide.point();
+    Atom atom =
+        Literals.atoms(whole.body()).stream()
+            .filter(one -> one.relation().equals(shares))
+            .findFirst()
+            .orElseThrow();
+    var over = new LinkedHashSet<>(whole.over());
+    over.addAll(Variables.of(atom));
+    whole.outer().forEach(over::remove);
+    Term share = atom.arguments().getLast();
+    Term target =
+        whole.target().isPresent() && weightOf(total, table).isEmpty()
+            ? new Term.Call(Functor.MULTIPLY, List.of(share, whole.target().get()), Type.NUMBER)
+            : share;
     var sum =
         new Aggregate(
-            count.result(),
+            whole.result(),
             Literal.Fold.SUM,
-            Optional.of(share),
+            Optional.of(target),
             List.copyOf(over),
-            count.outer(),
-            count.body(),
-            count.span());
+            whole.outer(),
+            whole.body(),
+            whole.span());
     return new Step.Decide(
         decide.head(), decide.candidate(), sum, decide.then(), decide.need(), decide.order());
+  }
+
+  private Atom wholeOf(CountedTable table) {
+    return names.whole(table.send().relation());
   }
 
   private static List<Step> readersOf(String relation, Outline stage) {

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
@@ -46,6 +47,10 @@ final class NeedLiterals {
       return Steps.asRule(step);
     }
     var body = new ArrayList<>(decided(decide));
+    // The tests of an extreme bound it by the candidate, as when the next scan is within a day.
+    if (Points.isExtreme(decide.point())) {
+      body.addAll(decide.then());
+    }
     // What is computed from a candidate afterwards ties the head to it as a column of it would.
     for (Literal literal : decide.then()) {
       if (literal instanceof Literal.Comparison(var operator, Variable _, Term.Call call, _)

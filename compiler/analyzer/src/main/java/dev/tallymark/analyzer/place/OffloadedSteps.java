@@ -7,10 +7,12 @@ import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Narrowness;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
 
@@ -18,7 +20,8 @@ import java.util.List;
  * Chooses the steps that leave the depots under {@link LocalWork#ON_SHARDS}: those that keep a row
  * for each fact or each parcel. An aggregate of a few groups that is folded as its rows come keeps
  * little, and stays unless its input has left. Under {@link LocalWork#ALL_ON_SHARDS} a narrow one
- * leaves too, and so do extremes and thresholds, since few rows must change shards for them.
+ * leaves too, and so do totals, extremes and thresholds, since few rows must change shards for
+ * them.
  */
 final class OffloadedSteps {
   private final List<Step> steps;
@@ -38,13 +41,21 @@ final class OffloadedSteps {
     Namespace trial = names.copy();
     List<Step> projected = ProjectInputs.apply(steps, (_, _) -> false, trial);
     var columns = new PrivateColumns(Steps.program(projected, trial));
-    return projected.stream().anyMatch(step -> columns.anyIn(step.head().relation()));
+    List<String> numbered =
+        steps.stream()
+            .filter(NumberFacts::isNumbering)
+            .flatMap(step -> Steps.inputs(step).stream())
+            .toList();
+    return projected.stream()
+        .map(step -> step.head().relation())
+        .anyMatch(relation -> columns.anyIn(relation) && !numbered.contains(relation));
   }
 
   static List<Step> among(List<Step> steps, LocalWork localWork, Namespace names) {
     var choice = new OffloadedSteps(steps, names.copy());
     var narrowness = new Narrowness(choice.feeds, names);
     return steps.stream()
+        .filter(step -> !NumberFacts.isNumbering(step))
         .filter(
             step ->
                 choice.keepsRows(step)
@@ -58,7 +69,8 @@ final class OffloadedSteps {
   private static boolean wantsFewRows(Step step, List<Step> steps, Narrowness narrowness) {
     return switch (step) {
       case Step.Decide decide ->
-          Points.isExtreme(decide.point()) || narrowness.isNarrow(decide.point().body());
+          (decide.point() instanceof Aggregate total && total.fold().isDistributive())
+              || narrowness.isNarrow(decide.point().body());
       case Step.Rank rank -> Summaries.thresholdOf(rank, steps).isPresent();
       case Step.Join _ -> false;
     };

@@ -68,10 +68,13 @@ public final class Placement {
    * one shard too, since a recursion is then derived only on demand.
    */
   private List<Stage> bestInFleet(List<Step> written, int shards) {
+    // A list is no guard, so more rows would leave the depots for it, unless they leave anyway.
+    List<Step> merged =
+        localWork == LocalWork.ALL_ON_SHARDS ? MergeAlternatives.apply(written, names) : written;
     List<Step> steps =
         localWork.offloads()
             ? DropUnused.apply(
-                UnfoldUnions.apply(PushSelections.apply(written, outputs, names), names), outputs)
+                UnfoldUnions.apply(PushSelections.apply(merged, outputs, names), names), outputs)
             : written;
     Namespace trial = names.copy();
     List<Step> reduced = ReduceBeforeGathering.apply(steps, localWork, trial);
@@ -185,7 +188,7 @@ public final class Placement {
    * left to the engine if that could forget it. This is known only once the stages are built.
    */
   private List<Stage> arrangeAndBuild(List<Outline> outlines, Division division, int shards) {
-    SendOnce.moveJoins(outlines, division.ambient(), names);
+    SendOnce.moveJoins(outlines, division.ambient(), localWork, names);
     var excluded = new HashSet<String>();
     List<Stage> plain = null;
     while (true) {

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
@@ -50,6 +51,8 @@ final class PushSelections {
 
   static List<Step> apply(List<Step> steps, List<String> outputs, Namespace names) {
     var pass = new PushSelections(steps, Feeds.of(Steps.program(steps, names)));
+    pass.steps.replaceAll(
+        step -> step instanceof Step.Decide decide ? pass.withTestsOfCandidates(decide) : step);
     Dependencies dependencies = pass.feeds.dependencies();
     for (List<String> component : dependencies.components().reversed()) {
       String relation = component.getFirst();
@@ -65,6 +68,38 @@ final class PushSelections {
       }
     }
     return List.copyOf(pass.steps);
+  }
+
+  /**
+   * A point that is asked only about the depots of one region, each hour, need look at no others.
+   */
+  private Step withTestsOfCandidates(Step.Decide decide) {
+    Atom candidate = decide.candidate();
+    List<Integer> rules = definitions.getOrDefault(candidate.relation(), List.of());
+    if (feeds.feed(candidate.relation()) != Feeds.Feed.TICKS
+        || rules.size() != 1
+        || !(steps.get(rules.getFirst()) instanceof Step.Join asking)) {
+      return decide;
+    }
+    var body = new LinkedHashSet<>(decide.point().body());
+    Set<Variable> matched =
+        Variables.of(
+            body.stream().filter(one -> one instanceof Atom && !feeds.fixed(one)).toList());
+    for (Variable outer : decide.point().outer()) {
+      if (matched.contains(outer)) {
+        List<Literal> tests =
+            testsOf(
+                asking.head().arguments().get(candidate.arguments().indexOf(outer)), asking.body());
+        body.addAll(Substitution.of(Map.of(VALUE, outer)).body(tests));
+      }
+    }
+    return new Step.Decide(
+        decide.head(),
+        candidate,
+        Points.with(decide.point(), List.copyOf(body)),
+        decide.then(),
+        decide.need(),
+        decide.order());
   }
 
   private void push(String relation, int column) {

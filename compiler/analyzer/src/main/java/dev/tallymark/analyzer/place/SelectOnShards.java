@@ -3,7 +3,6 @@ package dev.tallymark.analyzer.place;
 import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
-import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -106,19 +105,18 @@ final class SelectOnShards {
   }
 
   private boolean sparesMostFacts(Selected one) {
-    String relation = one.send.relation();
-    Compaction.Summarized wanted = Summaries.of(relation, outlines, names);
     return one.parts.stream()
-        .allMatch(
-            part ->
-                !part.selection.keepsMostGuardedRows()
-                    || RowSummary.of(
-                            selecting(relation, part, "", Span.NOWHERE),
-                            part.spec,
-                            wanted,
-                            names.row(relation),
-                            names.schema())
-                        .isPresent());
+        .allMatch(part -> part.selection.testsValues() || isSummarized(one.send.relation(), part));
+  }
+
+  private boolean isSummarized(String relation, Part part) {
+    return RowSummary.of(
+            selecting(relation, part, "", Span.NOWHERE),
+            part.spec,
+            Summaries.of(relation, outlines, names),
+            names.row(relation),
+            names.schema())
+        .isPresent();
   }
 
   private Step.Join selecting(String relation, Part part, String table, Span span) {
@@ -146,13 +144,12 @@ final class SelectOnShards {
     } else {
       selecting.sends.add(one.send);
     }
-    selecting.compactions.add(Summaries.of(relation, outlines, names));
+    if (one.parts.stream().anyMatch(part -> isSummarized(relation, part))) {
+      selecting.compactions.add(Summaries.of(relation, outlines, names));
+    }
     var arranged = new ArrayList<Arranged>();
     for (Part part : one.parts) {
-      Step.Join rows =
-          part.selection.rows(part.spec, part.selection.stream().name() + "/arranged", span, names);
-      String table = rows.head().relation();
-      depots.steps.add(rows);
+      String table = part.selection.deriveRows(part.spec, span, depots, names);
       depots.sends.add(new Send.ByKey(table, stage, List.of(part.spec.keyIndex()), 0));
       selecting.received.add(table);
       selecting.steps.add(selecting(relation, part, table, span));

@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.place;
 import dev.tallymark.analyzer.blind.TokenUses;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
@@ -48,11 +49,19 @@ final class SendOnce {
     this.feeds = feeds;
   }
 
-  /** Moves to their receivers the joins whose inputs go there anyway. */
-  static void moveJoins(List<Outline> outlines, List<Step> ambient, Namespace names) {
+  /**
+   * Moves to their receivers the joins whose inputs go there anyway. A selection that the shards
+   * could search or count in place stays one.
+   */
+  static void moveJoins(
+      List<Outline> outlines, List<Step> ambient, LocalWork localWork, Namespace names) {
     for (SendOnce pass : passes(outlines, ambient, Set.of(), names)) {
       while (pass.joins().stream()
-          .anyMatch(join -> pass.onlySent(join) && pass.moveToReceivers(join))) {
+          .anyMatch(
+              join ->
+                  pass.onlySent(join)
+                      && !(localWork.offloads() && pass.selectsSubjects(join, localWork, names))
+                      && pass.moveToReceivers(join))) {
         // A step that has moved may have been the last to read another's results here.
       }
     }
@@ -76,6 +85,15 @@ final class SendOnce {
     return outlines.stream()
         .map(sender -> new SendOnce(outlines, sender, arranged, feeds, blinded))
         .toList();
+  }
+
+  private boolean selectsSubjects(Step.Join join, LocalWork localWork, Namespace names) {
+    return StreamSelection.of(join.head().relation(), sender.steps, feeds, names)
+        .filter(
+            selection ->
+                (selection.hasClock() || localWork == LocalWork.ALL_ON_SHARDS)
+                    && selection.subjectInHead() >= 0)
+        .isPresent();
   }
 
   private List<Step.Join> joins() {

@@ -12,11 +12,13 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Negation;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
@@ -31,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +44,8 @@ import java.util.stream.Stream;
  *
  * @param head the terms of the relation's columns
  * @param fact the atom of the stream
+ * @param number the term that has the fact's number, if the relation has one: see {@link
+ *     NumberFacts}
  * @param rest literals that read no stream
  * @param clocks the fact's clock and, for a late fact that a lateness admits, that of its event
  */
@@ -49,6 +54,7 @@ record StreamSelection(
     int streamNumber,
     List<Term> head,
     Atom fact,
+    Optional<Term> number,
     List<Literal> rest,
     List<Term> clocks) {
 
@@ -75,11 +81,12 @@ record StreamSelection(
 
   private static List<StreamSelection> unionOf(
       String relation, List<Step> atDepots, Feeds feeds, Namespace names, int maxAlternatives) {
-    record Partial(Atom source, List<Literal> rest, int depth) {}
+    record Partial(Atom source, Optional<Term> number, List<Literal> rest, int depth) {}
     Atom whole = names.whole(relation);
-    var open = new ArrayDeque<>(List.of(new Partial(whole, List.of(), 0)));
+    var open = new ArrayDeque<>(List.of(new Partial(whole, Optional.empty(), List.of(), 0)));
     var found = new ArrayList<StreamSelection>();
-    while (open.poll() instanceof Partial(Atom atom, List<Literal> rest, int depth)) {
+    while (open.poll()
+        instanceof Partial(Atom atom, Optional<Term> number, List<Literal> rest, int depth)) {
       String name = atom.relation();
       if (names.isStream(name)) {
         found.add(
@@ -88,6 +95,8 @@ record StreamSelection(
                 names.schema().streamNumber(name),
                 whole.arguments(),
                 atom,
+                number.filter(
+                    one -> whole.arguments().contains(one) || Variables.of(rest).contains(one)),
                 rest,
                 clocksOf(atom, names)));
         continue;
@@ -97,6 +106,17 @@ record StreamSelection(
           || rules.isEmpty()
           || found.size() + open.size() + rules.size() > maxAlternatives) {
         return List.of();
+      }
+      if (NumberFacts.isNumbering(rules.getFirst())
+          && rules.getFirst() instanceof Step.Rank(Atom numbered, Atom facts)) {
+        List<Literal> unfolded = unfold(atom, numbered.arguments(), List.of(facts), names);
+        open.add(
+            new Partial(
+                (Atom) unfolded.getFirst(),
+                Optional.of(atom.arguments().getLast()),
+                Stream.concat(rest.stream(), unfolded.stream().skip(1)).toList(),
+                depth + 1));
+        continue;
       }
       for (Step rule : rules) {
         List<Literal> unfolded =
@@ -110,6 +130,7 @@ record StreamSelection(
         open.add(
             new Partial(
                 source,
+                number,
                 Stream.concat(rest.stream(), unfolded.stream().filter(feeds::fixed)).toList(),
                 depth + 1));
       }
@@ -173,20 +194,32 @@ record StreamSelection(
   private ArrangementSpec specByStreamColumn(int key) {
     List<Integer> columns =
         Stream.concat(usedColumns().stream(), Stream.of(key)).distinct().sorted().toList();
-    var plain = new ArrangementSpec(streamNumber, key, columns, guards());
+    List<ValueFlag> place = number.stream().map(_ -> ValueFlag.placeIn(stream)).toList();
+    var plain =
+        new ArrangementSpec(streamNumber, key, columns, guards(), OptionalInt.empty(), place);
     return plain.withFlags(flags()).orElse(plain);
   }
 
   /** Whether, beyond its guards, it only computes and rules out single values. */
   boolean keepsMostGuardedRows() {
     return rest.stream()
-        .allMatch(
+        .allMatch(literal -> literal instanceof Comparison test && keepsMostRows(test));
+  }
+
+  /** Whether it has a test that few facts may pass. A join with a whole static table is none. */
+  boolean testsValues() {
+    return rest.stream()
+        .anyMatch(
             literal ->
-                literal instanceof Comparison test
-                    && (test.operator() == Operator.NOT_EQUAL
-                        || guardOf(test).isPresent()
-                        || isDefinition(test)
-                        || boundsTheClock(test)));
+                literal instanceof Negation
+                    || (literal instanceof Comparison test && !keepsMostRows(test)));
+  }
+
+  private boolean keepsMostRows(Comparison test) {
+    return test.operator() == Operator.NOT_EQUAL
+        || guardOf(test).isPresent()
+        || isDefinition(test)
+        || boundsTheClock(test);
   }
 
   /**
@@ -202,8 +235,8 @@ record StreamSelection(
                         && localWork == LocalWork.AT_DEPOTS));
   }
 
-  /** The depots' step that derives the arrangement's rows, into a new relation. */
-  Step.Join rows(ArrangementSpec spec, String name, Span span, Namespace names) {
+  /** Has the depots derive the arrangement's rows, and returns their new relation. */
+  String deriveRows(ArrangementSpec spec, Span span, Outline depots, Namespace names) {
     Atom whole = names.whole(stream.name());
     var body = new ArrayList<Literal>(List.of(whole));
     for (Guard guard : spec.guards()) {
@@ -212,17 +245,42 @@ record StreamSelection(
     var row = new ArrayList<Variable>();
     spec.columns().forEach(column -> row.add((Variable) whole.arguments().get(column)));
     for (ValueFlag flag : spec.flags()) {
-      row.add(names.fresh(stream.columns().get(flag.column()).name() + "_test", Type.NUMBER));
-      body.add(flag.definition(row.getLast(), whole));
+      if (flag.equals(ValueFlag.placeIn(stream))) {
+        List<Variable> agreeing =
+            usedColumns().stream().map(names.row(stream.name())::get).toList();
+        depots.steps.addAll(
+            NumberFacts.numbering(stream.name(), agreeing, List.of(whole), span, names));
+        Atom numbered = depots.steps.getLast().head();
+        row.add((Variable) numbered.arguments().getLast());
+        body.add(numbered);
+      } else {
+        row.add(names.fresh(stream.columns().get(flag.column()).name() + "_test", Type.NUMBER));
+        body.add(flag.definition(row.getLast(), whole));
+      }
     }
-    return new Step.Join(names.declare(name, row, body, span), List.copyOf(body));
+    Atom rows = names.declare(stream.name() + "/arranged", row, body, span);
+    depots.steps.add(new Step.Join(rows, List.copyOf(body)));
+    return rows.relation();
   }
 
   /** What can stand for an atom of the relation, given a table with the arrangement's rows. */
   List<Literal> unfold(Atom use, String table, ArrangementSpec spec, Namespace names) {
     var row = new ArrayList<>(spec.columns().stream().map(fact.arguments()::get).toList());
-    spec.flags().forEach(_ -> row.add(names.fresh("test", Type.NUMBER)));
+    for (ValueFlag flag : spec.flags()) {
+      row.add(
+          number
+              .filter(_ -> flag.equals(ValueFlag.placeIn(stream)))
+              .orElseGet(() -> names.fresh("test", Type.NUMBER)));
+    }
     var body = new ArrayList<Literal>(List.of(new Atom(table, List.copyOf(row), use.span())));
+    number.ifPresent(
+        place ->
+            body.add(
+                new Comparison(
+                    Operator.GREATER_OR_EQUAL,
+                    place,
+                    new Term.Numeric(0, Type.NUMBER),
+                    use.span())));
     for (Literal literal : rest) {
       int flag = flagOf(literal).map(spec.flags()::indexOf).orElse(-1);
       body.add(

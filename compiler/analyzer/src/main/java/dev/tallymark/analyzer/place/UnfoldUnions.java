@@ -54,11 +54,10 @@ final class UnfoldUnions {
   /** A selection from a union becomes a union itself. */
   private void add(String relation, List<Step> written) {
     List<Step> rules = written.stream().flatMap(step -> copiesOf(step).stream()).toList();
-    // The changes of a state are compacted, which they can be only as a whole.
-    boolean isState = relation.startsWith("+") || relation.startsWith("-");
+
     if (rules.size() > 1
         && rules.size() <= MAX_COPIES
-        && !isState
+        && !Steps.changesAState(relation)
         && !narrowness.isNarrow(relation)
         && selectFacts(rules)) {
       unions.put(relation, rules);

@@ -22,7 +22,7 @@ import java.util.Optional;
  * the text, and else 0. It lets a program test a blinded value's prefix, or rule one value out, and
  * still read the rows that all programs share.
  *
- * @param column a blinded column of the stream
+ * @param column a blinded column of the stream, or its owner for {@link #placeIn}
  * @param length negative for all the rest
  */
 public record ValueFlag(int column, long start, long length, String text) {
@@ -36,6 +36,15 @@ public record ValueFlag(int column, long start, long length, String text) {
           .thenComparing(ValueFlag::text);
 
   private static final int LONGEST_TEXT = 64;
+
+  /**
+   * Not a test, but the place of the fact in its depot's log. With the depot, it tells apart the
+   * facts that differ only in columns which a row lacks. It is negative for a fact that differs
+   * from an earlier one only in columns which the stream has gained since.
+   */
+  public static ValueFlag placeIn(Relation stream) {
+    return new ValueFlag(stream.indexOf(Column.Role.OWNER), 0, stream.columns().size(), "");
+  }
 
   /** The flag that decides a literal, if that is such a test of a blinded column of the fact. */
   public static Optional<ValueFlag> deciding(Literal literal, Atom fact, Relation stream) {
@@ -59,7 +68,7 @@ public record ValueFlag(int column, long start, long length, String text) {
               Optional.of(new ValueFlag(fact.arguments().indexOf(value), start, length, text));
           default -> Optional.empty();
         };
-    return flag.filter(one -> one.isAllowedIn(stream));
+    return flag.filter(one -> one.testsBlindedValueOf(stream));
   }
 
   /** Binds the flag's value, given the stream's atom. Only a depot can evaluate it. */
@@ -80,6 +89,10 @@ public record ValueFlag(int column, long start, long length, String text) {
   }
 
   boolean isAllowedIn(Relation stream) {
+    return testsBlindedValueOf(stream) || column == stream.indexOf(Column.Role.OWNER);
+  }
+
+  private boolean testsBlindedValueOf(Relation stream) {
     return column >= 0
         && column < stream.columns().size()
         && stream.columns().get(column).role() == Column.Role.BLINDED;

@@ -1,14 +1,18 @@
 package dev.tallymark.analyzer.rewrite;
 
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Literal.Point;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -18,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +33,10 @@ import java.util.stream.Stream;
  */
 public final class AlignWindows {
   private final Namespace names;
+
+  /** For a derived relation, the columns that every rule fills with multiples of one period. */
+  private final Map<String, Map<Integer, Long>> periodsOfColumns = new HashMap<>();
+
   private final Map<Point, Point> written;
 
   private AlignWindows(Draft draft, Namespace names) {
@@ -37,6 +46,13 @@ public final class AlignWindows {
 
   public static Draft apply(Draft draft, Namespace names) {
     var pass = new AlignWindows(draft, names);
+    var dependencies = Dependencies.of(draft.program(names));
+    dependencies
+        .components()
+        .forEach(
+            component ->
+                component.forEach(
+                    relation -> pass.noteColumns(relation, dependencies.rules(relation))));
     List<Clause> clauses =
         draft.clauses().stream()
             .map(c -> c.part(c.rule().head(), pass.align(c.rule().body(), Map.of())))
@@ -68,7 +84,57 @@ public final class AlignWindows {
     return aligned;
   }
 
+  private void noteColumns(String relation, List<Rule> rules) {
+    rules.stream()
+        .map(this::periodsOfHead)
+        .reduce(
+            (some, others) -> {
+              some.entrySet().retainAll(others.entrySet());
+              return some;
+            })
+        .ifPresent(common -> periodsOfColumns.put(relation, common));
+  }
+
+  private Map<Integer, Long> periodsOfHead(Rule rule) {
+    var found = new TreeMap<Integer, Long>();
+    List<Term> head = rule.head().arguments();
+    for (int column = 0; column < head.size(); column++) {
+      Term value = head.get(column);
+      for (Literal literal : rule.body()) {
+        if (literal instanceof Atom atom
+            && periodsOfColumns
+                    .getOrDefault(atom.relation(), Map.of())
+                    .get(atom.arguments().indexOf(value))
+                instanceof Long period) {
+          found.put(column, period);
+        } else if (literal instanceof Comparison(var operator, Variable name, Term.Call term, _)
+            && operator == Operator.EQUAL
+            && name.equals(value)) {
+          value = term;
+        }
+      }
+      if (value instanceof Term.Call call
+          && call.functor() == Functor.BUCKET
+          && call.sumsTimes()
+          && call.arguments().getLast() instanceof Term.Numeric(long period, _)
+          && period > 0) {
+        found.put(column, period);
+      }
+    }
+    return found;
+  }
+
   private void notePeriod(Literal literal, Map<Variable, Long> periods) {
+    if (literal instanceof Atom atom) {
+      periodsOfColumns
+          .getOrDefault(atom.relation(), Map.of())
+          .forEach(
+              (column, period) -> {
+                if (atom.arguments().get(column) instanceof Variable start) {
+                  periods.putIfAbsent(start, period);
+                }
+              });
+    }
     if (literal instanceof Literal.Atom atom
         && names.relation(atom.relation()).kind() instanceof Relation.Tick(long period, _)
         && atom.arguments().getFirst() instanceof Variable start) {

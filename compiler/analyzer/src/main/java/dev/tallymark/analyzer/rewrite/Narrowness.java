@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
@@ -67,14 +68,14 @@ public final class Narrowness {
       if (namesOneOfMany(value, column)
           || (value instanceof Variable
               && CompileBudget.read(body).stream()
-                  .anyMatch(test -> picksFew(test, value, column)))) {
+                  .anyMatch(test -> picksFew(test, value, column, body)))) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean picksFew(Literal test, Term value, Column column) {
+  private boolean picksFew(Literal test, Term value, Column column, List<Literal> body) {
     return switch (test) {
       case Comparison(Operator operator, Term left, Term right, _) ->
           operator == Operator.EQUAL
@@ -84,7 +85,7 @@ public final class Narrowness {
           table.arguments().contains(value)
               && feeds.fixed(table)
               && hasManyValues(column)
-              && isShort(table);
+              && (isShort(table) || body.stream().anyMatch(other -> shortens(other, table, value)));
       default -> false;
     };
   }
@@ -102,6 +103,23 @@ public final class Narrowness {
                         rule.body().isEmpty()
                             || rule.body().stream()
                                 .anyMatch(one -> one instanceof Atom atom && hasSymbol(atom))));
+  }
+
+  /**
+   * True of {@code g = "north"} and of a short list {@code ours(g)}, beside {@code region(d, g)}.
+   */
+  private boolean shortens(Literal test, Atom table, Term joined) {
+    Set<Variable> tested = Variables.of(test);
+    return tested.size() == 1
+        && !tested.contains(joined)
+        && table.arguments().containsAll(tested)
+        && switch (test) {
+          case Comparison(Operator operator, Term left, Term right, _) ->
+              operator == Operator.EQUAL
+                  && (left instanceof Term.Symbol || right instanceof Term.Symbol);
+          case Atom list -> feeds.fixed(list) && isShort(list);
+          default -> false;
+        };
   }
 
   private static boolean hasSymbol(Atom atom) {

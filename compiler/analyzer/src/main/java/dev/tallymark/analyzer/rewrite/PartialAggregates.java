@@ -46,7 +46,10 @@ public final class PartialAggregates {
   private final List<Clause> clauses = new ArrayList<>();
   private final Map<Point, Point> written;
 
-  /** The aggregates that the shards make from rows which they have anyway. */
+  /**
+   * Those that the shards make from rows which they have anyway. A sliding window still needs its
+   * panes.
+   */
   private final Predicate<Aggregate> isLeftWhole;
 
   private PartialAggregates(Draft draft, Analysis analysis, Layout layout, Namespace names) {
@@ -57,7 +60,11 @@ public final class PartialAggregates {
     this.written = new HashMap<>(draft.written());
     if (layout instanceof Layout.Fleet fleet && fleet.localWork() == LocalWork.ALL_ON_SHARDS) {
       var narrowness = new Narrowness(homes.feeds(), names);
-      isLeftWhole = aggregate -> isExtreme(aggregate) || narrowness.isNarrow(aggregate.body());
+      isLeftWhole =
+          aggregate ->
+              isExtreme(aggregate)
+                  || narrowness.isNarrow(aggregate.body())
+                  || Groups.of(aggregate).filter(groups -> groups.choice().isEmpty()).isPresent();
     } else {
       isLeftWhole = _ -> false;
     }

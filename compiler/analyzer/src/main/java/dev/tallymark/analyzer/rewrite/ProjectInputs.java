@@ -163,7 +163,7 @@ public final class ProjectInputs {
   /**
    * A text that two projections share only if they differ in nothing but their variables' names.
    */
-  private static String shape(List<Literal> group, List<Variable> row) {
+  public static String shape(List<Literal> group, List<Variable> row) {
     var numbers = new HashMap<Variable, Integer>();
     var numbered =
         Substitution.by(

@@ -71,6 +71,11 @@ public final class Steps {
         rank.head().span());
   }
 
+  /** True of its inserts and deletes, which can be compacted only as a whole. */
+  public static boolean changesAState(String relation) {
+    return relation.startsWith("+") || relation.startsWith("-");
+  }
+
   /** The step that fills one relation with all of another. */
   public static Step copy(String to, String from, Namespace names) {
     Atom all = names.whole(from);

@@ -53,9 +53,11 @@ public final class StreamThresholds {
 
   /** Earlier rewrites change an aggregate's body and variables, but not its place or its result. */
   static boolean streams(Aggregate aggregate, Clause clause, Analysis analysis) {
-    return analysis.thresholds(clause.source()).stream()
-        .map(Threshold::aggregate)
-        .anyMatch(a -> a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()));
+    return NecessaryCounts.isNecessary(aggregate)
+        || analysis.thresholds(clause.source()).stream()
+            .map(Threshold::aggregate)
+            .anyMatch(
+                a -> a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()));
   }
 
   private Optional<Aggregate> streaming(Clause clause) {

@@ -134,6 +134,7 @@ public final class UnfoldNegations {
   private boolean canUnfold(String relation) {
     List<Rule> rules = dependencies.rules(relation);
     return names.relation(relation).kind() instanceof Relation.Derived
+        && !Steps.changesAState(relation)
         && rules.size() <= MAX_RULES
         && !fromPrivateValues.contains(relation)
         && !dependencies.recursive(

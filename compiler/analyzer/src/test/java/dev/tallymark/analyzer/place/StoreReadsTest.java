@@ -151,6 +151,71 @@ class StoreReadsTest {
         .allMatch(read -> read.summary().isPresent());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(d, w + n) :- tick(1h, w), region(d, _), n = count : { scan{depot: d, at: t}, w <= t, t < w + 1h }.",
+        "out(d, w + n) :- tick(1h, w), region(d, _), n = count : { scan{depot: d, at: t}, w - 2h <= t, t < w + 1h }.",
+        "out(r, w + n) :- tick(1h, w), route_stop(r, _), n = sum x - t : { scan{route: r, at: t, due: x}, w <= t, t < w + 1h }.",
+        """
+        .decl seen(p: symbol, g: symbol, w: time)
+        seen(p, g, start_of(t, "day", "Europe/London")) :-
+          scan{parcel: p, depot: d, at: t, status: s}, region(d, g), (s = "out"; s = "depart").
+        out(g, w + n) :- seen(_, g, w), n = count : seen(_, g, w)."""
+      })
+  void eachShardTotalsItsOwnRows(String rules) {
+    aSelectionCanAskNothingOfTheDepots(rules);
+    assertThat(reads(plan(OUT + rules, LocalWork.ALL_ON_SHARDS, StartPoint.at(NOW))))
+        .anyMatch(read -> read.count().isPresent())
+        .allMatch(read -> read.count().isPresent() || read.summary().isPresent());
+  }
+
+  @Test
+  void aUnionIsTotalledInPartsOnlyIfTheyHaveNoTupleInCommon() {
+    String rules =
+        """
+        .decl flow(p: symbol, w: time, sign: number)
+        flow(p, bucket(t, 1h), 1) :- scan{parcel: p, at: t}.
+        flow(p, bucket(t, 1h), -1) :- dispatch{parcel: p, at: t}.
+        out("net", w + n) :- flow(_, w, _), n = sum c : flow(_, w, c).""";
+    assertThat(reads(plan(OUT + rules, LocalWork.ALL_ON_SHARDS, StartPoint.BEGINNING)))
+        .filteredOn(read -> read.count().isPresent())
+        .hasSize(2);
+    assertThat(
+            reads(
+                plan(
+                    OUT + rules.replace("-1", "1"), LocalWork.ALL_ON_SHARDS, StartPoint.BEGINNING)))
+        .noneMatch(read -> read.count().isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scan", "dispatch"})
+  void onlyAParcelWithEnoughFactsHasThemCounted(String stream) {
+    String rules =
+        "out(p, t + n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t < u, u <= t + 1h }, n > 8."
+            .replace("scan", stream);
+    for (String form : List.of(rules, rules.replace("t + n", "t"))) {
+      aSelectionCanAskNothingOfTheDepots(form);
+      assertThat(reads(plan(OUT + form, LocalWork.ON_SHARDS, StartPoint.at(NOW))))
+          .filteredOn(read -> !read.triggers().isEmpty())
+          .singleElement()
+          .matches(read -> read.keyed().orElseThrow().leastRows() == 9);
+    }
+  }
+
+  @Test
+  void aStateWithTwoKindsOfInsertKeepsNoStreamForEver() {
+    String rules =
+        """
+        .state at(parcel: symbol, depot: symbol)
+        +at(p, d) @ t :- scan{parcel: p, depot: d, at: t}.
+        +at(p, d) @ t :- dispatch{parcel: p, next: d, at: t}.
+        -at(p, d) @ t :- scan{parcel: p, depot: e, at: t}, at(p, d) @ t, d != e.
+        out(p, t) :- customs{parcel: p, at: t}, at(p, "d1") @ t.""";
+    assertThat(reads(plan(OUT + rules, LocalWork.ON_SHARDS, StartPoint.at(NOW))))
+        .noneMatch(read -> read.windowMillis() == RetentionLag.UNBOUNDED);
+  }
+
   @Test
   void aTestOfAPrivateColumnStaysAtTheDepots() {
     assertThat(

@@ -10,6 +10,7 @@ import java.time.temporal.TemporalField;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 
 /** The parts of a local time that {@code part_of} can name and {@code format_time} can write. */
 public final class TimeFields {
@@ -24,6 +25,19 @@ public final class TimeFields {
   public static OffsetDateTime local(long time, PinnedZone zone) {
     Instant instant = Instant.ofEpochMilli(time);
     return instant.atOffset(zone.rules().getOffset(instant));
+  }
+
+  /**
+   * The value of a call of {@code start_of}, {@code end_of} or {@code part_of}, for any time. For
+   * one thread.
+   */
+  public static LongUnaryOperator function(Term.Call call) {
+    if (CalendarPeriods.areUsedBy(call)) {
+      return CalendarPeriods.function(call);
+    }
+    PinnedZone zone = PinnedZone.of(call);
+    TemporalField part = part(((Term.Symbol) call.arguments().get(1)).value());
+    return time -> local(time, zone).getLong(part);
   }
 
   /** Weeks and weekdays are numbered as in ISO 8601, so Monday is 1. */

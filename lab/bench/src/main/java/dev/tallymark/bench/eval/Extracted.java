@@ -63,6 +63,7 @@ final class Extracted {
   private final Blinder blinder = new Blinder(SmallFleet.cipher());
   private final List<Sender> senders = new ArrayList<>();
   private final Map<Guard, Set<Integer>> guarded = new HashMap<>();
+  private long place;
 
   Extracted(Genesis genesis, List<Planned> programs) {
     schema = genesis.schema();
@@ -132,6 +133,7 @@ final class Extracted {
     List<RowMatcher> matchers =
         arrangements.stream().map(one -> RowMatcher.ofFacts(one.selection().filters())).toList();
     for (Fact fact : facts) {
+      place++;
       List<Object> values = fact.values();
       byte[] encoded = Values.encode(values);
       int[] starts = new int[values.size() + 1];
@@ -179,12 +181,16 @@ final class Extracted {
     return out.toBytes();
   }
 
-  private static void project(List<Object> values, byte[] encoded, ArrangementSpec spec, Out out) {
+  private void project(List<Object> values, byte[] encoded, ArrangementSpec spec, Out out) {
     for (int column : spec.columns()) {
       int from = Values.offset(encoded, column);
       out.raw(encoded, from, Values.offset(encoded, column + 1) - from);
     }
     for (ValueFlag flag : spec.flags()) {
+      if (flag.equals(ValueFlag.placeIn(schema.streams().get(spec.stream())))) {
+        Values.writeNumber(out, place);
+        continue;
+      }
       byte[] utf8 = ((String) values.get(flag.column())).getBytes(UTF_8);
       Substring part = Substring.of(utf8, 0, utf8.length, flag.start(), flag.length());
       String text = new String(utf8, part.from(), part.to() - part.from(), UTF_8);

@@ -115,6 +115,69 @@ public final class Variants {
     -packed(p) @ t :- move{parcel: p, at: t}.
     out(p, t) :- scan{parcel: p, depot: "d001", at: t}, packed(p) @ t, t > #.""");
 
+  /**
+   * Counts and sums by window, which each shard can make of its own parcels, and counts of whole
+   * facts.
+   */
+  public static final List<String> TOTALS =
+      List.of(
+          """
+    .decl active(d: symbol, w: time)
+    active(d, bucket(t, 4)) :- scan{depot: d, at: t}.
+    out(d, 100 * w + n) :- active(d, w), n = count : { scan{depot: d, at: t}, w <= t, t < w + 4 }.""",
+          "out(d, 100 * w + n) :- move{depot: d, at: s}, w = bucket(s, 4), n = count : { scan{depot: d, at: t}, w - 4 <= t, t < w + 4 }.",
+          "out(\"all\", 100 * w + n) :- move{at: s}, w = bucket(s, 8), n = sum x - t : { scan{at: t, due: x}, x != #, w <= t, t < w + 8 }.",
+          "out(\"all\", 100 * w + n) :- move{at: s}, w = bucket(s, 8), n = sum 60 / (x - t) : { scan{at: t, due: x}, w <= t, t < w + 8 }.",
+          "out(p, 100 * t + n) :- move{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t <= u, u <= t + # }.",
+          "out(p, 100 * t + n) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t < u, u <= t + # }, n > 1.",
+          "out(p, 100 * t + n) :- move{parcel: p, at: t}, n = count : { move{parcel: p, at: u}, t - # <= u, u <= t }, n = 2.",
+          "out(p, t) :- scan{parcel: p, at: t}, count : { scan{parcel: p, at: u}, t - # <= u, u <= t } >= 3.",
+          "out(p, t) :- scan{parcel: p, at: t, due: x}, x != 3, count : { scan{parcel: p, at: u}, t <= u, u <= t + # } >= 2.",
+          """
+    .decl cell(p: symbol, t: time, g: symbol, w: time)
+    cell(p, t, g, bucket(t, 2 + #)) :- scan{parcel: p, depot: d, at: t}, region(d, g).
+    out(g, 100 * w + n) :- cell(_, _, g, w), n = count : cell(_, _, g, w).""",
+          """
+    .decl late(p: symbol, g: symbol, w: time)
+    late(p, g, w) :- scan{parcel: p, depot: d, at: t, due: x}, region(d, g), 9 / (t - x) > 0, w = bucket(t, 4 + #).
+    out(g, 100 * w + n) :- late(_, g, w), n = count : late(_, g, w).""",
+          """
+    .decl seen(p: symbol, g: symbol, w: time)
+    seen(p, g, w) :- scan{parcel: p, depot: d, at: t}, region(d, g), w = bucket(t, 4 + #).
+    out(g, 100 * w + n) :- seen(_, g, w), n = count : seen(_, "north", w).""",
+          """
+    .decl seen(p: symbol, d: symbol, w: time)
+    seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 4 + #).
+    out(g, 100 * w + n) :- seen(_, _, w), region(_, g), n = count : { seen(p, d, w), region(d, g) }.""",
+          """
+    .decl mine(d: symbol)
+    mine(d) :- region(d, "north").
+    .decl marked(p: symbol, w: time, k: number)
+    marked(p, bucket(t, 4 + #), if(t > x, 2, 0)) :- scan{parcel: p, depot: d, at: t, due: x}, mine(d).
+    out("late", 10000 * w + 100 * l + n) :- marked(_, w, _), n = count : marked(_, w, _), l = sum k : marked(_, w, k).
+    out("early", 100 * w + n) :- marked(_, w, _), n = count : marked(_, w, 0).""",
+          """
+    .decl flow(p: symbol, d: symbol, w: time, t: time, c: number)
+    flow(p, d, bucket(t, 8), t, 1) :- move{parcel: p, depot: d, next: e, at: t}, (e = "d000"; e = "d001").
+    flow(p, d, bucket(t, 8), t, -1) :- scan{parcel: p, depot: d, at: t, due: x}, (x < #; x >= 20).
+    out(d, 100 * w + n) :- flow(_, d, w, _, _), n = sum c : { flow(_, d, w, _, c) }.""",
+          """
+    .decl seen(p: symbol, d: symbol, w: time)
+    seen(p, d, bucket(t, 8)) :- move{parcel: p, depot: d, at: t}.
+    seen(p, d, bucket(t, 8)) :- scan{parcel: p, depot: d, at: t}.
+    out(d, 100 * w + n) :- seen(_, d, w), n = count : seen(_, d, w).""",
+          """
+    .decl daily(p: symbol, d: symbol, w: time, h: number)
+    daily(p, d, start_of(t, "day", "Asia/Kathmandu"), part_of(t * 600000, "hour")) :- scan{parcel: p, depot: d, at: t}.
+    out(d, n) :- daily(_, d, w, _), n = count : daily(_, d, w, _).""",
+          "out(p, l) :- scan{parcel: p, at: t}, l = max u : { scan{parcel: p, at: u}, t - 9 - # <= u, u < t }, t - l > 2.",
+          "out(e, l) :- move{parcel: p, at: t}, l = min u : { scan{parcel: p, depot: e, at: u}, t < u, u <= t + 4 + # }.",
+          """
+    .decl ours(g: symbol)
+    ours("north").
+    out(p, t) :- scan{parcel: p, depot: d, at: t}, region(d, g), ours(g), !{ move{parcel: p, at: u}, t < u, u <= t + # }.
+    out(p, t + 1) :- move{parcel: p, next: d, at: t}, region(d, g), g != "north".""");
+
   /** What the planner rewrites so that it can be read from arrangements, if rows may leave. */
   public static final List<String> BY_KEYS =
       List.of(
@@ -355,6 +418,25 @@ public final class Variants {
       } else if (event instanceof Event.Close(String stream, String depot, long through)) {
         history.add(
             through == Event.FOR_EVER ? event : new Event.Close(stream, depot, through * unit));
+      }
+    }
+    return subject.withHistory(history);
+  }
+
+  /** The same case, in which every third scan comes once more with another signer. */
+  public static Case withPrivateTwins(Case subject) {
+    var history = new ArrayList<Event>();
+    for (Event event : subject.history()) {
+      // A retry may come after its close, where a new fact may not.
+      boolean isNew = !history.contains(event);
+      history.add(event);
+      if (isNew
+          && history.size() % 3 == 0
+          && event instanceof Fact fact
+          && fact.stream().equals("scan")) {
+        var values = new ArrayList<>(fact.values());
+        values.set(values.size() - 1, values.getLast() + "'s deputy");
+        history.add(new Fact(fact.stream(), fact.depot(), fact.clock(), values));
       }
     }
     return subject.withHistory(history);

@@ -83,7 +83,7 @@ final class HistoryScanner {
     stream = streamNumber;
     clockColumn = relation.indexOf(Column.Role.CLOCK);
     privateColumns = relation.columnsWith(Column.Role.PRIVATE);
-    fact.setStream(relation, works.added().get(streamNumber));
+    fact.enter(entry.position(), relation, works.added().get(streamNumber));
   }
 
   LocatedFact open(FactBatch batch, int number) {

@@ -3,6 +3,7 @@ package dev.tallymark.depot.feed;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.depot.log.FactIdentity;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Blinder;
@@ -20,6 +21,9 @@ final class OutgoingFact {
   private final Blinder blinder;
   private @Nullable AddedColumns added;
   private long serial;
+  private long position;
+  private FactBatch batch = FactBatch.of(List.of());
+  private int row;
 
   // By column: a token in the form of Values, where it ends, and the serial of its fact.
   private byte[][] tokens = {};
@@ -31,8 +35,9 @@ final class OutgoingFact {
     this.blinder = blinder;
   }
 
-  /** The facts that follow are of this stream. */
-  void setStream(Relation stream, AddedColumns gained) {
+  /** The facts that follow are of the entry at this position. */
+  void enter(long entry, Relation stream, AddedColumns gained) {
+    position = entry;
     added = gained;
     int columns = stream.columns().size();
     if (tokens.length < columns) {
@@ -46,11 +51,17 @@ final class OutgoingFact {
   LocatedFact open(FactBatch batch, int row) {
     stored.open(batch, row, requireNonNull(added));
     serial++;
+    this.batch = batch;
+    this.row = row;
     return stored;
   }
 
   LocatedFact stored() {
     return stored;
+  }
+
+  FactIdentity identity() {
+    return batch.identity(position, row);
   }
 
   void writeToken(int column, Out out) {

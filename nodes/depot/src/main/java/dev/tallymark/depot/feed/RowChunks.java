@@ -118,7 +118,7 @@ final class RowChunks {
       }
     }
     if (!lacking.isEmpty()) {
-      project((Entry.Facts) works.log().read(position), firstFact, lacking, chunk, fuel);
+      project(position, firstFact, lacking, chunk, fuel);
     }
     fuel.spend(targets.size() / PROJECTIONS_PER_FUEL);
 
@@ -147,11 +147,12 @@ final class RowChunks {
     return chunk.next;
   }
 
-  private void project(Entry.Facts entry, int first, List<Target> targets, Chunk chunk, Fuel fuel) {
+  private void project(long position, int first, List<Target> targets, Chunk chunk, Fuel fuel) {
+    var entry = (Entry.Facts) works.log().read(position);
     Relation stream = works.genesis().schema().streams().get(entry.stream());
     int clockColumn = stream.indexOf(Column.Role.CLOCK);
     int[] privateColumns = stream.columnsWith(Column.Role.PRIVATE);
-    outgoing.setStream(stream, works.added().get(entry.stream()));
+    outgoing.enter(position, stream, works.added().get(entry.stream()));
     var unguarded = new ArrayList<ProjectedRows.Builder>();
     for (Target target : targets) {
       target.builder = new ProjectedRows.Builder(target.projection, target.since, works.shards());

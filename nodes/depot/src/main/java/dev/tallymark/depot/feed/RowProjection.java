@@ -163,7 +163,9 @@ final class RowProjection implements Selector {
       ValueFlag flag = spec.flags().get(i);
       byte[] text = flag.text().getBytes(UTF_8);
       Writer verdict =
-          (fact, out) -> Values.writeNumber(out, fact.stored().has(flag, text) ? 1 : 0);
+          all.get(flag.column()).role() == Column.Role.OWNER
+              ? (fact, out) -> Values.writeNumber(out, fact.identity().placeWithin(flag.length()))
+              : (fact, out) -> Values.writeNumber(out, fact.stored().has(flag, text) ? 1 : 0);
       writers.add(description.ifRead(spec.columns().size() + i, verdict, constant(0L)));
     }
     return writers;

@@ -7,6 +7,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The one binary form of an entry: on disk, on the wire and under the digest. */
 public final class Entries {
@@ -21,6 +22,7 @@ public final class Entries {
   private static final int SALTED_FACTS = 32;
   private static final int SALTED_STATE = 33;
   private static final int SOURCES = 41;
+  private static final int IDENTIFIED_FACTS = 52;
 
   /** Entries of older builds have no salt. They keep their form, so that they keep their digest. */
   static final long UNSALTED = 0;
@@ -63,6 +65,7 @@ public final class Entries {
     return switch (in.octet()) {
       case FACTS -> facts(FACTS, in);
       case SALTED_FACTS -> facts(SALTED_FACTS, in);
+      case IDENTIFIED_FACTS -> facts(IDENTIFIED_FACTS, in);
       case CLOSE -> new Entry.Close(marks(in));
       case CLOCK_SETTING -> Entry.ClockSetting.read(in);
       case SCHEMA_NEWS -> new Entry.SchemaNews(SchemaChanges.read(in));
@@ -83,7 +86,10 @@ public final class Entries {
   }
 
   private static void write(int stream, FactBatch rows, Out out) {
-    if (rows.salt() == UNSALTED) {
+    if (!rows.storedIdentities().isEmpty()) {
+      rows.write(out.octet(IDENTIFIED_FACTS).fixed(rows.salt()).natural(stream));
+      rows.storedIdentities().forEach(identity -> identity.write(out));
+    } else if (rows.salt() == UNSALTED) {
       out.octet(FACTS).natural(stream).natural(rows.size()).raw(rows.buffer());
     } else {
       rows.write(out.octet(SALTED_FACTS).fixed(rows.salt()).natural(stream));
@@ -93,11 +99,18 @@ public final class Entries {
   private static Entry.Facts facts(int kind, In in) {
     if (kind == FACTS) {
       return new Entry.Facts(in.index(), FactBatch.readList(in));
-    } else if (kind != SALTED_FACTS) {
+    } else if (kind != SALTED_FACTS && kind != IDENTIFIED_FACTS) {
       throw new In.Malformed("an entry of the wrong kind");
     }
     long salt = in.fixed();
-    return new Entry.Facts(in.index(), FactBatch.read(in).salted(salt));
+    int stream = in.index();
+    FactBatch rows = FactBatch.read(in).salted(salt);
+    return new Entry.Facts(
+        stream,
+        kind == SALTED_FACTS
+            ? rows
+            : rows.identifiedAs(
+                Stream.generate(() -> FactIdentity.read(in)).limit(rows.size()).toList()));
   }
 
   private static Entry.State state(long salt, In in) {

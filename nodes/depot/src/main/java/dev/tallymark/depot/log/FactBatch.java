@@ -23,7 +23,16 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
   private final int size;
   private final long salt;
 
+  /** Empty if they follow from where the rows lie. */
+  private final List<FactIdentity> identities;
+
   private FactBatch(byte[] bytes, int[] bounds, int size, long salt) {
+    this(bytes, bounds, size, salt, List.of());
+  }
+
+  private FactBatch(
+      byte[] bytes, int[] bounds, int size, long salt, List<FactIdentity> identities) {
+    this.identities = identities;
     this.bytes = bytes;
     this.bounds = bounds;
     this.size = size;
@@ -86,7 +95,21 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
 
   /** The same rows with a secret random number, which the log's digest covers as well. */
   public FactBatch salted(long newSalt) {
-    return new FactBatch(bytes, bounds, size, newSalt);
+    return new FactBatch(bytes, bounds, size, newSalt, identities);
+  }
+
+  /** The same rows, which keep these identities wherever they lie. */
+  public FactBatch identifiedAs(List<FactIdentity> given) {
+    return new FactBatch(bytes, bounds, size, salt, List.copyOf(given));
+  }
+
+  /** {@code position} is that of this batch's entry. */
+  public FactIdentity identity(long position, int row) {
+    return identities.isEmpty() ? FactIdentity.at(position, row) : identities.get(row);
+  }
+
+  List<FactIdentity> storedIdentities() {
+    return identities;
   }
 
   /** The rows with these numbers, in their order. */
@@ -149,8 +172,13 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
     return Values.number(bytes, from(row), column);
   }
 
-  int fingerprint(int row, long seed) {
-    return Fingerprints.of(seed, bytes, from(row), to(row));
+  /** Of so many leading columns, or of the whole row if that is 0. */
+  int fingerprint(int row, int columns, long seed) {
+    int end = columns == 0 ? to(row) : from(row);
+    for (int column = 0; column < columns; column++) {
+      end = Values.next(bytes, end);
+    }
+    return Fingerprints.of(seed, bytes, from(row), end);
   }
 
   boolean sameRow(int row, FactBatch other, int otherRow) {

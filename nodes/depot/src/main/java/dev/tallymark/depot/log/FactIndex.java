@@ -1,5 +1,7 @@
 package dev.tallymark.depot.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -12,8 +14,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class FactIndex {
   private static final byte[] CHECKPOINT = IndexKeys.CHECKPOINT.key().toBytes();
   private static final long UNREAD = -1;
+  private static final int VERSION = 1;
 
   private final Disk disk;
   private final Streams streams;
@@ -98,9 +104,43 @@ public final class FactIndex {
     makeRoomFor(streams.count());
     FactBatch batch = FactBatch.of(rows);
     if (lastKeys == null || lastKeys.stream != stream || lastKeys.rows.buffer() != batch.buffer()) {
-      lastKeys = new FactKeys(stream, batch, streams.clockColumn(stream), log.name());
+      lastKeys = newKeys(stream, batch);
     }
     return lastKeys;
+  }
+
+  private FactKeys newKeys(int stream, FactBatch rows) {
+    return new FactKeys(
+        stream, rows, streams.clockColumn(stream), streams.printedColumns(stream), log.name());
+  }
+
+  /**
+   * Marks those of some new facts that differ from an earlier one only in added columns.
+   *
+   * @param entry the position that they will have
+   */
+  public FactBatch withRepeatsMarked(int stream, FactBatch fresh, long entry) {
+    if (streams.printedColumns(stream) == 0) {
+      return fresh;
+    }
+    catchUp();
+    FactKeys keys = keys(stream, fresh);
+    Set<Long> earlier = candidates(keys, log.start()).keySet();
+    if (earlier.isEmpty() && Arrays.stream(keys.fingerprints).distinct().count() == fresh.size()) {
+      return fresh;
+    }
+    var prefixes = new ColumnPrefixes(streams.added(stream));
+    earlier.forEach(at -> requireNonNull(factsIn(log.read(at))).rows().forEach(prefixes::add));
+    List<FactIdentity> identities =
+        IntStream.range(0, fresh.size())
+            .mapToObj(
+                row ->
+                    new FactIdentity(
+                        FactIdentity.at(entry, row).place(), prefixes.add(fresh.get(row))))
+            .toList();
+    return identities.stream().allMatch(one -> one.repeatedColumns() == 0)
+        ? fresh
+        : fresh.identifiedAs(identities);
   }
 
   public boolean holds(int stream, byte[] row) {
@@ -268,6 +308,13 @@ public final class FactIndex {
       var in = new In(saved);
       position = in.natural();
       rowsDone = in.index();
+      // Up to format 5, every fingerprint was of a whole row.
+      if (!in.hasMore()
+          && streams.all().stream().anyMatch(stream -> streams.printedColumns(stream) > 0)) {
+        disk.write(new Batch().deletePrefix(IndexKeys.PAGE.key().toBytes()).delete(CHECKPOINT));
+        position = log.start();
+        rowsDone = 0;
+      }
     }
     savedPosition = position;
   }
@@ -291,6 +338,13 @@ public final class FactIndex {
 
   /** Which of the rows are in an entry from a position on. */
   private BitSet find(FactKeys keys, long start) {
+    var held = new BitSet();
+    candidates(keys, start).forEach((at, rows) -> confirm(keys, rows, log.read(at), held));
+    return held;
+  }
+
+  /** By their positions, the entries that may have each of some rows. */
+  private Map<Long, List<Integer>> candidates(FactKeys keys, long start) {
     var candidates = new TreeMap<Long, List<Integer>>();
     PageTree tree = trees[keys.stream];
     long heapBytes = -1;
@@ -312,18 +366,14 @@ public final class FactIndex {
         }
       }
     }
-    var held = new BitSet();
-    candidates.forEach((at, rows) -> confirm(keys, rows, log.read(at), held));
-    return held;
+    return candidates;
   }
 
   private void confirm(FactKeys keys, List<Integer> rows, Entry entry, BitSet held) {
     if (!(factsIn(entry) instanceof Entry.Facts facts)) {
       throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "the index names an entry without facts");
     }
-    var there =
-        new FactKeys(
-            keys.stream, FactBatch.of(facts.rows()), streams.clockColumn(keys.stream), log.name());
+    var there = newKeys(keys.stream, FactBatch.of(facts.rows()));
     for (int row : rows) {
       if (there.contains(keys, row)) {
         held.set(row);
@@ -367,7 +417,7 @@ public final class FactIndex {
     for (PageTree tree : trees) {
       tree.flush(batch);
     }
-    batch.put(CHECKPOINT, new Out().natural(position).natural(rowsDone).toBytes());
+    batch.put(CHECKPOINT, new Out().natural(position).natural(rowsDone).natural(VERSION).toBytes());
     savedPosition = position;
     factsSinceSaved = 0;
   }

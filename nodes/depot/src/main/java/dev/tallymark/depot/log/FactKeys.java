@@ -16,7 +16,7 @@ public final class FactKeys {
   private long oldest = Long.MAX_VALUE;
   private long newest = Long.MIN_VALUE;
 
-  FactKeys(int stream, FactBatch rows, int clockColumn, long seed) {
+  FactKeys(int stream, FactBatch rows, int clockColumn, int printedColumns, long seed) {
     this.stream = stream;
     this.rows = rows;
     clocks = new long[rows.size()];
@@ -24,7 +24,7 @@ public final class FactKeys {
     for (int row = 0; row < clocks.length; row++) {
       long clock = rows.number(row, clockColumn);
       clocks[row] = clock;
-      fingerprints[row] = rows.fingerprint(row, seed);
+      fingerprints[row] = rows.fingerprint(row, printedColumns, seed);
       oldest = clock < oldest ? clock : oldest;
       newest = clock > newest ? clock : newest;
     }

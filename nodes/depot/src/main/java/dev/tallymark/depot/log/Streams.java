@@ -67,6 +67,24 @@ public final class Streams {
     return Values.number(row, clockColumn(stream));
   }
 
+  /**
+   * How many leading columns the index fingerprints, or 0 for all. A stream with a private column
+   * is indexed by those that it began with, so that the facts which differ only in added ones are
+   * found together.
+   */
+  int printedColumns(int stream) {
+    follow();
+    return added.get(stream).isEmpty()
+            || schema.streams().get(stream).indexOf(Column.Role.PRIVATE) < 0
+        ? 0
+        : added.get(stream).first();
+  }
+
+  AddedColumns added(int stream) {
+    follow();
+    return added.get(stream);
+  }
+
   /** The rows as they are stored and compared, which is without the defaults at their ends. */
   public List<byte[]> stored(int stream, List<byte[]> rows) {
     follow();

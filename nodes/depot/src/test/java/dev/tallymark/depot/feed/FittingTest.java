@@ -185,8 +185,10 @@ class FittingTest {
         RowProjection projection =
             new RowProjection.Pool(SCHEMA, depot).of(new RowOrder.Wanted(0, spec, Time.NEVER));
         var outgoing = new OutgoingFact(new Blinder(Optional.empty()));
-        outgoing.setStream(
-            SCHEMA.streams().get(spec.stream()), AddedColumns.ofStreams(SCHEMA).get(spec.stream()));
+        outgoing.enter(
+            0,
+            SCHEMA.streams().get(spec.stream()),
+            AddedColumns.ofStreams(SCHEMA).get(spec.stream()));
         for (Row fact : facts) {
           if (fact.stream == spec.stream()
               && projection.selects(outgoing.open(FactBatch.of(List.of(fact.values)), 0), 0)) {

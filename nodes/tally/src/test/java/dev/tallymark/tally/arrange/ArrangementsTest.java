@@ -141,6 +141,29 @@ class ArrangementsTest {
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
   }
 
+  @Test
+  void totalsOfAnyMembersAndOfWholeFacts() {
+    for (long seed = FIRST_SEED;
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 150);
+        seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> programs = written(Variants.TOTALS, random);
+      Case drawn =
+          Variants.withPrivateTwins(RandomCases.lengthyAround(String.join("\n", programs), seed));
+      Case subject = programs.getFirst().contains("start_of") ? Variants.inHours(drawn) : drawn;
+      try {
+        new SharedTwinTrial(
+                subject,
+                programs,
+                new Layout.Fleet(1 + random.nextInt(2), LocalWork.ALL_ON_SHARDS),
+                random)
+            .runWithEarlyRefutations();
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
+      }
+    }
+  }
+
   private static void offloaded(List<String> shapes) {
     List<SharedTwinTrial.Use> uses =
         trials(60, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::run);

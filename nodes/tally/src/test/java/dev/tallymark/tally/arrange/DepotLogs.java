@@ -99,6 +99,8 @@ final class DepotLogs {
     }
     var row = new ArrayList<Object>(spec.columns().stream().map(fact.values()::get).toList());
 
+    // These schemas have no blinded column, so a flag is the place of the fact.
+    spec.flags().forEach(_ -> row.add((long) logs.get(depot).indexOf(fact)));
     long clock = (long) row.get(spec.clockIndex(genesis.schema()));
     List<RowSelection.Filter> met =
         wanted.selection().filters().stream()

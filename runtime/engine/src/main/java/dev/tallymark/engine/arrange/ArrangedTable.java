@@ -4,7 +4,10 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
@@ -15,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +102,38 @@ final class ArrangedTable implements RowSource {
   /** The arrangement's number for a column of this view. */
   int arrangedColumn(int column) {
     return columns[column];
+  }
+
+  /** For a {@linkplain RowTerms computed} term. {@code row} has a variable for each column. */
+  BatchExpression compile(Term term, List<Variable> row) {
+    return BatchExpression.of(
+            term,
+            column ->
+                Optional.of(
+                    new BatchExpression.OwnColumn(arrangement, columns[row.indexOf(column)])))
+        .orElseThrow();
+  }
+
+  List<BatchOperator.Filter> compile(List<Comparison> tests, List<Variable> row) {
+    return tests.stream()
+        .map(
+            test ->
+                new BatchOperator.Filter(
+                    test.operator(), compile(test.left(), row), compile(test.right(), row)))
+        .toList();
+  }
+
+  /**
+   * Gives the rows of its present arrangement, on any one thread, even once the table has moved.
+   */
+  LongFunction<byte[]> rowReader() {
+    Arrangement rows = arrangement;
+    int[] own = columns;
+    return position -> {
+      var row = new Out();
+      rows.write(position, own, row);
+      return row.toBytes();
+    };
   }
 
   byte[] row(long position) {

@@ -3,12 +3,18 @@ package dev.tallymark.engine.arrange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.arrange.RowSummary;
+import dev.tallymark.analyzer.arrange.RowTerms;
 import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** A term that is evaluated for all the selected rows of a batch at once. */
 sealed interface BatchExpression {
@@ -19,6 +25,52 @@ sealed interface BatchExpression {
    *     the engine.
    */
   long[] evaluate(RowBatch batch, Selection selection, int depth);
+
+  /**
+   * Empty unless the operators can {@linkplain RowTerms compute} it from the variables that have
+   * expressions.
+   */
+  static Optional<BatchExpression> of(
+      Term term, Function<Variable, Optional<BatchExpression>> variables) {
+    Optional<BatchExpression> whole =
+        switch (term) {
+          case Variable variable -> variables.apply(variable);
+          case Term.Symbol symbol -> Optional.of(new SymbolConstant(symbol.value()));
+          case Term.Numeric number ->
+              Optional.<BatchExpression>of(new Constant(number.bits()))
+                  .filter(_ -> number.type() != Type.FLOAT);
+          case Term.Call call when RowTerms.isArithmetic(call) ->
+              of(call.arguments().getFirst(), variables)
+                  .flatMap(
+                      a ->
+                          of(call.arguments().getLast(), variables)
+                              .map(b -> Arithmetic.of(call.functor(), a, b)));
+          case Term.Call call when RowTerms.isCalendar(call) ->
+              of(call.arguments().getFirst(), variables)
+                  .map(time -> new Calendar(new CalendarFunction(call), time));
+          case Term.Call(var functor, List<Term> arguments, _)
+              when functor == Functor.WAIT_TIME && arguments.getFirst() instanceof Variable time ->
+              variables.apply(time);
+          case Term.Call _ -> Optional.empty();
+        };
+    return whole.filter(expression -> expression.nodes() <= RowTerms.MAX_NODES);
+  }
+
+  default int nodes() {
+    return 1;
+  }
+
+  /**
+   * Its value for one row, if it reads only that row's own columns. It throws as {@link #evaluate}
+   * does.
+   */
+  default long valueAt(Segment segment, int row) {
+    throw new IllegalStateException("not of one row: " + this);
+  }
+
+  default byte[] textAt(Segment segment, int row) {
+    throw new IllegalStateException("not a symbol of one row: " + this);
+  }
 
   /** Whether its values are the words of {@link Symbols}. */
   default boolean isSymbol() {
@@ -33,6 +85,16 @@ sealed interface BatchExpression {
   record SymbolConstant(String symbol, long word) implements BatchExpression {
     SymbolConstant(String symbol) {
       this(symbol, Symbols.wordOf(symbol));
+    }
+
+    @Override
+    public long valueAt(Segment segment, int row) {
+      return word;
+    }
+
+    @Override
+    public byte[] textAt(Segment segment, int row) {
+      return symbol.getBytes(UTF_8);
     }
 
     @Override
@@ -53,6 +115,11 @@ sealed interface BatchExpression {
 
   record Constant(long value) implements BatchExpression {
     @Override
+    public long valueAt(Segment segment, int row) {
+      return value;
+    }
+
+    @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
       long[] values = batch.vector(depth);
       Arrays.fill(values, 0, selection.size, value);
@@ -62,6 +129,16 @@ sealed interface BatchExpression {
 
   /** A column of the batch's own rows. */
   record OwnColumn(Arrangement arrangement, int column) implements BatchExpression {
+    @Override
+    public long valueAt(Segment segment, int row) {
+      return segment.get(row, column);
+    }
+
+    @Override
+    public byte[] textAt(Segment segment, int row) {
+      return segment.textOf(segment.get(row, column), row, column);
+    }
+
     @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
       long[] values = batch.vector(depth);
@@ -153,10 +230,38 @@ sealed interface BatchExpression {
     }
   }
 
+  record Calendar(CalendarFunction function, BatchExpression time) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] values = time.evaluate(batch, selection, depth);
+      batch.work += selection.size;
+      function.applyTo(values, selection.size);
+      return values;
+    }
+
+    @Override
+    public long valueAt(Segment segment, int row) {
+      return function.apply(time.valueAt(segment, row));
+    }
+
+    @Override
+    public int nodes() {
+      return 1 + time.nodes();
+    }
+  }
+
   /** A function of two signed integers. */
   record Arithmetic(Functor functor, BatchExpression left, BatchExpression right)
       implements BatchExpression {
-    static final Set<Functor> SUPPORTED = RowSummary.ARITHMETIC;
+    @Override
+    public int nodes() {
+      return 1 + left.nodes() + right.nodes();
+    }
+
+    @Override
+    public long valueAt(Segment segment, int row) {
+      return apply(functor, left.valueAt(segment, row), right.valueAt(segment, row));
+    }
 
     @Override
     public long[] evaluate(RowBatch batch, Selection selection, int depth) {
@@ -198,6 +303,12 @@ sealed interface BatchExpression {
         case SUBTRACT -> Math.subtractExact(a, b);
         case MULTIPLY -> Math.multiplyExact(a, b);
         case DIVIDE -> Math.divideExact(a, b);
+        case MODULO -> a % b;
+        case IS_EQUAL -> a == b ? 1 : 0;
+        case IS_LESS -> a < b ? 1 : 0;
+        case IS_AT_MOST -> a <= b ? 1 : 0;
+        case LOGICAL_AND -> a != 0 && b != 0 ? 1 : 0;
+        case LOGICAL_OR -> a != 0 || b != 0 ? 1 : 0;
         case MIN -> Math.min(a, b);
         case MAX -> Math.max(a, b);
         case BUCKET -> Math.subtractExact(a, Math.floorMod(a, Math.max(0, b)));

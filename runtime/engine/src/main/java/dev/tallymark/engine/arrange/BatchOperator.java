@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -29,17 +30,7 @@ sealed interface BatchOperator {
       if (left.isSymbol()) {
         tellHashesApart(batch, selection, a, b);
       }
-      // One bit for each outcome of the comparison that passes: less, equal and greater.
-      int passing =
-          switch (operator) {
-            case LESS -> 0b001;
-            case LESS_OR_EQUAL -> 0b011;
-            case EQUAL -> 0b010;
-            case NOT_EQUAL -> 0b101;
-            case GREATER_OR_EQUAL -> 0b110;
-            case GREATER -> 0b100;
-            default -> throw new IllegalStateException("not a batch comparison: " + operator);
-          };
+      int passing = passingOutcomes();
       int[] slots = selection.slots;
       int kept = 0;
       for (int i = 0; i < selection.size; i++) {
@@ -47,6 +38,28 @@ sealed interface BatchOperator {
         kept += passing >> (Integer.signum(Long.compare(a[i], b[i])) + 1) & 1;
       }
       selection.size = kept;
+    }
+
+    boolean passes(Segment segment, int row) {
+      long a = left.valueAt(segment, row);
+      int order = Long.compare(a, right.valueAt(segment, row));
+      if (order == 0 && Symbols.isHash(a) && left.isSymbol()) {
+        order = Arrays.compare(left.textAt(segment, row), right.textAt(segment, row));
+      }
+      return (passingOutcomes() >> (Integer.signum(order) + 1) & 1) != 0;
+    }
+
+    /** One bit for each outcome of the comparison that passes: less, equal and greater. */
+    private int passingOutcomes() {
+      return switch (operator) {
+        case LESS -> 0b001;
+        case LESS_OR_EQUAL -> 0b011;
+        case EQUAL -> 0b010;
+        case NOT_EQUAL -> 0b101;
+        case GREATER_OR_EQUAL -> 0b110;
+        case GREATER -> 0b100;
+        default -> throw new IllegalStateException("not a batch comparison: " + operator);
+      };
     }
 
     /** Makes equal hashes unequal where their texts differ. */

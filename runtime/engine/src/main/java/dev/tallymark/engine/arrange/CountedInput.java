@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.WindowedCount;
+import dev.tallymark.analyzer.arrange.Windows;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CountedInput extends ArrangedInput {
   private final Engine.Setup setup;
   private final WindowedCount count;
+  private final Windows windows;
   private final ArrangementLimits limits;
 
   private final boolean shares;
@@ -60,6 +62,7 @@ final class CountedInput extends ArrangedInput {
     this.limits = limits;
     count = read.count().orElseThrow();
 
+    windows = new Windows(count.question().window());
     this.shares = shares;
     totals = WindowCounter.open(setup, table, read, limits, table.since(), false);
     counter = totals.counter();
@@ -145,7 +148,7 @@ final class CountedInput extends ArrangedInput {
 
     WindowTotals.Total total = totals.takeTotal();
     var values = new Out().raw(table().row(total.position()));
-    Values.writeNumber(values, total.count());
+    Values.writeNumber(values.raw(total.labels().array()), total.count());
     var need = new Need(List.of(new Need.Part(stream, total.end(), total.owners())));
     var _ =
         survivors.take(
@@ -172,7 +175,7 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   void addTo(Due due) {
-    Depots owners = count.depotColumn().isPresent() ? SOME_DEPOT : Depots.ALL;
+    Depots owners = count.waitsForEveryDepot() ? Depots.ALL : SOME_DEPOT;
     totals.firstEnd().ifPresent(end -> due.awaitClose(stream, owners, end));
     addStepsTo(due);
   }
@@ -182,6 +185,6 @@ final class CountedInput extends ArrangedInput {
     if (close == Time.FOR_EVER || close < -(1L << 62)) {
       return close == Time.FOR_EVER ? close : Time.NEVER;
     }
-    return close + 1 - Math.floorMod(close + 1, count.members().width());
+    return windows.start(close + 1);
   }
 }

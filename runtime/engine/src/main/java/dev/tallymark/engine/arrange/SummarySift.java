@@ -1,9 +1,6 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.RowSummary;
-import dev.tallymark.language.core.Functor;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -51,7 +48,7 @@ final class SummarySift {
   }
 
   private final RowSummary summary;
-  private final ArrangedTable table;
+
   private final List<BatchOperator.Filter> filters;
 
   /** The summary's values, and then the clock. */
@@ -81,17 +78,11 @@ final class SummarySift {
 
   SummarySift(RowSummary summary, ArrangedTable table) {
     this.summary = summary;
-    this.table = table;
-    filters =
-        summary.filters().stream()
-            .map(
-                test ->
-                    new BatchOperator.Filter(
-                        test.operator(), compile(test.left()), compile(test.right())))
-            .toList();
+
+    filters = table.compile(summary.filters(), summary.row());
     values =
         Stream.concat(summary.values().stream(), Stream.of(summary.row().get(table.clockColumn())))
-            .map(this::compile)
+            .map(term -> table.compile(term, summary.row()))
             .toArray(BatchExpression[]::new);
     firstOfMember = summary.group().size();
     firstLeast = firstOfMember + summary.member().size();
@@ -227,18 +218,5 @@ final class SummarySift {
     }
     groups.trim();
     sweepAtBytes = Math.max(FIRST_SWEEP_BYTES, 2 * bytes);
-  }
-
-  private BatchExpression compile(Term term) {
-    return switch (term) {
-      case Variable column ->
-          new BatchExpression.OwnColumn(
-              table.arrangement(), table.arrangedColumn(summary.row().indexOf(column)));
-      case Term.Symbol(String symbol) -> new BatchExpression.SymbolConstant(symbol);
-      case Term.Numeric(long bits, _) -> new BatchExpression.Constant(bits);
-      case Term.Call(Functor functor, List<Term> arguments, _) ->
-          BatchExpression.Arithmetic.of(
-              functor, compile(arguments.getFirst()), compile(arguments.getLast()));
-    };
   }
 }

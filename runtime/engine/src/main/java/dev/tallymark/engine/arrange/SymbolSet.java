@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +27,10 @@ record SymbolSet(Set<String> symbols, LongSet words) {
     var symbols = new HashSet<>(listed.written());
     for (ListedSymbols.TableColumn source : listed.columns()) {
       List<Term> pattern = source.rows().arguments();
+      Predicate<List<Object>> passes =
+          source.tests().stream()
+              .map(test -> testOf(test, pattern.indexOf(test.value()), tables))
+              .reduce(_ -> true, Predicate::and);
       if (!(tables.get(source.rows().relation()) instanceof List<byte[]> rows)
           || rows.size() > MAX_ROWS) {
         return Optional.empty();
@@ -36,11 +41,12 @@ record SymbolSet(Set<String> symbols, LongSet words) {
         if (row.size() < pattern.size()) {
           return Optional.empty();
         }
-        if (IntStream.range(0, pattern.size())
-            .allMatch(
-                i ->
-                    !(pattern.get(i) instanceof Term.Symbol(String wanted))
-                        || wanted.equals(row.get(i)))) {
+        if (passes.test(row)
+            && IntStream.range(0, pattern.size())
+                .allMatch(
+                    i ->
+                        !(pattern.get(i) instanceof Term.Symbol(String wanted))
+                            || wanted.equals(row.get(i)))) {
           symbols.add((String) row.get(source.column()));
         }
       }
@@ -48,6 +54,13 @@ record SymbolSet(Set<String> symbols, LongSet words) {
     var words = new LongOpenHashSet();
     symbols.forEach(symbol -> words.add(Symbols.wordOf(symbol)));
     return Optional.of(new SymbolSet(symbols, words));
+  }
+
+  private static Predicate<List<Object>> testOf(
+      ListedSymbols test, int column, Map<String, List<byte[]>> tables) {
+    Optional<SymbolSet> listed = of(test, tables);
+    return row ->
+        listed.isEmpty() || listed.get().symbols.contains(row.get(column)) != test.negated();
   }
 
   boolean has(long word, BatchExpression symbol, RowBatch batch, int slot) {

@@ -16,7 +16,6 @@ import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
 import dev.tallymark.engine.arrange.BatchOperator.KeyTest;
 import dev.tallymark.engine.arrange.BatchOperator.Membership;
-import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
@@ -49,8 +48,6 @@ import org.jspecify.annotations.Nullable;
  * that would make a batch too costly is left out too, since a batch cannot be interrupted.
  */
 final class TriggerFilter {
-  /** A definition that is used many times would otherwise make an expression of any size. */
-  private static final int MOST_NODES = 64;
 
   /**
    * How many values the operators of one table may read or compute for a row, at the worst. That
@@ -302,8 +299,8 @@ final class TriggerFilter {
 
   private static long worstValuesPerRow(BatchOperator operator) {
     return switch (operator) {
-      case Filter filter -> nodesOf(filter.left()) + nodesOf(filter.right());
-      case Membership membership -> nodesOf(membership.symbol());
+      case Filter filter -> filter.left().nodes() + filter.right().nodes();
+      case Membership membership -> membership.symbol().nodes();
       case KeyTest _ -> 1;
       case BatchOperator.EarlierRows _ -> ArrangementLimits.DEFAULT.probeSteps();
       case KeyLookup lookup ->
@@ -391,7 +388,8 @@ final class TriggerFilter {
       }
       known.put(variable, Optional.of(value));
       // A definition fails where its term has no value, even if nothing reads the variable.
-      if (value instanceof Arithmetic arithmetic && !arithmetic.isBucketOfClock()) {
+      if (value.nodes() > 1
+          && !(value instanceof Arithmetic arithmetic && arithmetic.isBucketOfClock())) {
         filters.add(Filter.hasValue(value));
       }
       return true;
@@ -406,33 +404,8 @@ final class TriggerFilter {
     }
 
     private Optional<BatchExpression> expression(Term term) {
-      return switch (term) {
-        case Variable variable -> known.getOrDefault(variable, Optional.empty());
-        case Term.Symbol symbol -> Optional.of(new BatchExpression.SymbolConstant(symbol.value()));
-        case Term.Numeric number ->
-            Optional.<BatchExpression>of(new Constant(number.bits()))
-                .filter(_ -> number.type() != Type.FLOAT);
-        case Term.Call(var functor, List<Term> arguments, _)
-            when Arithmetic.SUPPORTED.contains(functor)
-                && arguments.size() == 2
-                && isSigned(arguments.getFirst()) -> {
-          Optional<BatchExpression> right = expression(arguments.getLast());
-          yield expression(arguments.getFirst())
-              .flatMap(a -> right.map(b -> Arithmetic.of(functor, a, b)))
-              .filter(whole -> nodesOf(whole) <= MOST_NODES);
-        }
-        case Term.Call(var functor, List<Term> arguments, _)
-            when functor == Functor.WAIT_TIME && arguments.getFirst() instanceof Variable time ->
-            expression(time);
-        case Term.Call _ -> Optional.empty();
-      };
+      return BatchExpression.of(term, variable -> known.getOrDefault(variable, Optional.empty()));
     }
-  }
-
-  private static int nodesOf(BatchExpression expression) {
-    return expression instanceof Arithmetic(_, var left, var right)
-        ? 1 + nodesOf(left) + nodesOf(right)
-        : 1;
   }
 
   private static boolean isSigned(Term term) {

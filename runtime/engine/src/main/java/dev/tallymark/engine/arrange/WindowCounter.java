@@ -4,19 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.WindowedCount;
-import dev.tallymark.analyzer.arrange.WindowedCount.Members;
-import dev.tallymark.analyzer.arrange.WindowedCount.Test;
+import dev.tallymark.analyzer.arrange.Windows;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
-import dev.tallymark.engine.query.Saturating;
-import dev.tallymark.language.core.Term;
+import dev.tallymark.engine.arrange.RowMembers.Outcome;
 import dev.tallymark.seal.Depots;
-import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import dev.tallymark.storage.key.ClockIndex;
 import dev.tallymark.storage.row.Segment;
-import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -29,50 +23,35 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the distinct keys of each group and window, folding rows in as they come. A row counts if
- * no earlier row of its key is in the same group and window, which the key's links tell. So it
- * keeps one number for a group and nothing for a row. It is never saved, since the rows of an open
- * window are still in the arrangement.
+ * Totals the distinct members of each group and window, folding rows in as they come. A member
+ * counts if no earlier row of its key gives the same, which the key's links tell. So it keeps one
+ * number for a group and nothing for a row. It is never saved, since the rows of an open window are
+ * still in the arrangement.
  *
  * <p>Programs that ask for the same count, say with different thresholds, share one counter.
  * Whichever runs first folds the new rows in, and each takes its own {@link WindowTotals}. They may
  * run at once, so each holds the counter's lock while it uses the counter or its totals.
  */
 final class WindowCounter {
-  /** All that decides which rows of an arrangement are counted, and how they are grouped. */
-  private record Question(List<Test> tests, List<Integer> groups, long width, int depotColumn) {
-    static Question of(ArrangedTable table, WindowedCount count) {
-      Members members = count.members();
-      return new Question(
-          members.tests().stream()
-              .map(one -> new Test(table.arrangedColumn(one.column()), one.equal(), one.constant()))
-              .toList(),
-          members.groups().stream().map(table::arrangedColumn).toList(),
-          members.width(),
-          count.depotColumn().stream().map(table::arrangedColumn).findFirst().orElse(-1));
-    }
-  }
 
   private static final int BYTES_PER_GROUP = 40;
 
   private final Arrangement rows;
-  private final Question question;
-
-  /** Negative if the counts wait for every depot. */
-  private final int depotColumn;
-
-  private final long width;
+  private final RowMembers.Compiled question;
+  private final RowMembers members;
+  private final Windows windowing;
   private final int mostLinks;
-  private final int[] groupColumns;
-  private final int[] testColumns;
-  private final long[] testValues;
-
-  /** Empty where the value is exact, and no hash. */
-  private final byte[][] testTexts;
-
-  private final boolean[] testsEqual;
   private final int clockColumn;
-  private final @Nullable RowFilter filter;
+
+  /** Which of the question's values names the depot that a total waits for, or -1. */
+  private final int depotValue;
+
+  /** If so, only rows with one clock can give the same member. */
+  private final boolean membersHaveClocks;
+
+  // The question's values for the row that is being folded in, and for an earlier one.
+  private final long[] words;
+  private final long[] earlierWords;
 
   /** Spares the exact tests most of the rows that would fail them. */
   private final Sieve sieve;
@@ -90,7 +69,6 @@ final class WindowCounter {
 
   private long partitions;
   private @Nullable CountedWindow recent;
-  private long recentStart;
 
   /** Every earlier position has been folded in. */
   private long position;
@@ -110,39 +88,23 @@ final class WindowCounter {
             .sieveAt(0);
     this.from = from;
     wholeFrom = from;
-    question = Question.of(table, count);
-    Members members = count.members();
+    question = RowMembers.Compiled.of(count.question(), table);
+    members = new RowMembers(setup, table, read, question);
+    windowing = new Windows(count.question().window());
     rows = table.arrangement();
-    depotColumn = question.depotColumn;
-    width = members.width();
     mostLinks = limits.probeSteps();
     clockColumn = rows.clockColumn();
-    groupColumns =
-        members.groups().stream().mapToInt(column -> table.arrangedColumn(column)).toArray();
-    filter =
-        count
-            .filter()
-            .map(
-                stage ->
-                    new RowFilter(
-                        new Engine.Setup(setup.schema(), stage, setup.statics(), Time.NEVER),
-                        table))
-            .orElse(null);
-    List<Test> tests = members.tests();
-    testColumns = tests.stream().mapToInt(test -> table.arrangedColumn(test.column())).toArray();
-    testValues = tests.stream().mapToLong(test -> wordOf(test.constant())).toArray();
-    testTexts = tests.stream().map(test -> textOf(test.constant())).toArray(byte[][]::new);
-    testsEqual = new boolean[tests.size()];
-    for (int i = 0; i < testsEqual.length; i++) {
-      testsEqual[i] = tests.get(i).equal();
-    }
+    depotValue = question.depot().map(question.values()::indexOf).orElse(-1);
+    membersHaveClocks =
+        count.question().identity().contains(count.question().row().get(table.clockColumn()));
+    words = new long[question.values().size()];
+    earlierWords = new long[words.length];
   }
 
   /**
    * The totals of the rows from a clock on. They must be {@linkplain #close closed}.
    *
-   * @param shares false for a copy of a program, which is given cuts that do not hold. A count with
-   *     conditions is not shared either, since those can fail in the middle of a row.
+   * @param shares false for a copy of a program, which is given cuts that do not hold.
    */
   static WindowTotals open(
       Engine.Setup setup,
@@ -152,9 +114,10 @@ final class WindowCounter {
       long from,
       boolean shares) {
     WindowedCount count = read.count().orElseThrow();
-    boolean shared = shares && count.filter().isEmpty();
+    var question = RowMembers.Compiled.of(count.question(), table);
+    boolean shared = shares && question.mayBeShared();
     List<WindowCounter> offered = shared ? table.arrangement().counters() : new ArrayList<>();
-    var question = Question.of(table, count);
+
     synchronized (offered) {
       for (WindowCounter counter : offered) {
         synchronized (counter) {
@@ -173,10 +136,10 @@ final class WindowCounter {
     return readers.getLast();
   }
 
-  private boolean canServe(Question asked, long wantedFrom) {
+  private boolean canServe(RowMembers.Compiled asked, long wantedFrom) {
     return question.equals(asked)
         && wantedFrom >= wholeFrom
-        && (wantedFrom == from || Math.floorMod(wantedFrom, width) == 0)
+        && (wantedFrom == from || windowing.start(wantedFrom) == wantedFrom)
         && windows.values().stream().noneMatch(this::hasMoved);
   }
 
@@ -190,12 +153,12 @@ final class WindowCounter {
 
   /** Each reader's share. */
   synchronized long bytes() {
-    long all = groups * BYTES_PER_GROUP + windowBytes + (filter == null ? 0 : filter.bytes());
+    long all = groups * BYTES_PER_GROUP + windowBytes + members.bytes();
     return all / Math.max(1, readers.size());
   }
 
-  long undefinedResults() {
-    return filter == null ? 0 : filter.undefinedResults();
+  synchronized long undefinedResults() {
+    return members.undefinedResults();
   }
 
   /** Folds in the next few rows before {@code end}, and returns how many it looked at. */
@@ -210,25 +173,21 @@ final class WindowCounter {
     boolean skips = segment.latest() < from || first >= stop;
     if (!skips) {
       stop = sieve.select(batch, first, stop);
-      sieve.sift(batch);
-      var tested = new LongArrayList(batch.rows.size);
+      if (question.inputs().isPresent()) {
+        sieve.sift(batch);
+      }
+      members.prepare(batch);
+      long[] clocks =
+          new BatchExpression.OwnColumn(rows, clockColumn)
+              .evaluate(batch, batch.rows, members.depth());
       for (int i = 0; i < batch.rows.size; i++) {
         long at = batch.positions[batch.rows.slots[i]];
-        if (passesTests(segment, rows.rowOf(at))) {
-          tested.add(at);
+        if (!fold(segment, at, i, clocks[i], batch)) {
+          stop = at;
+          break;
         }
       }
-      if (filter != null && !filter.test(tested, batch)) {
-        return 0;
-      }
-      for (int i = 0; i < tested.size(); i++) {
-        long at = tested.getLong(i);
-        if (filter == null || filter.hasPassed(at)) {
-          CountedWindow window = windowOf(segment.get(rows.rowOf(at), clockColumn), at);
-          batch.work += 1 + fold(at, window);
-          windowBytes += window.reweigh();
-        }
-      }
+      reweighRecent();
     }
     boolean ended =
         stop == segment.start() + segment.size() && rows.segmentEnd(first) <= rows.head();
@@ -237,7 +196,9 @@ final class WindowCounter {
   }
 
   Collection<CountedWindow> windowsEndingFrom(long time) {
-    return windows.tailMap(Saturating.subtract(time, width - 1)).values();
+    return windows.floorEntry(time) instanceof Map.Entry<Long, CountedWindow> latest
+        ? windows.tailMap(latest.getKey(), latest.getValue().end >= time).values()
+        : windows.values();
   }
 
   /** How many it has ever made. */
@@ -264,24 +225,20 @@ final class WindowCounter {
     partition.counts.trim();
     partition.positions.clear();
     partition.positions.trim();
+    partition.outcomes.clear();
+    partition.outcomes.trimToSize();
   }
 
   /** Forgets the windows that every reader has passed. No row will be folded into those. */
   void forgetSpentWindows() {
     from = readers.stream().mapToLong(WindowTotals::from).min().orElse(from);
     wholeFrom = Math.max(wholeFrom, from);
-    int before = windows.size();
+
     while (!windows.isEmpty() && windows.firstEntry().getValue().end < from) {
       CountedWindow spent = windows.pollFirstEntry().getValue();
       spent.ordered.forEach(this::release);
       windowBytes -= spent.bytes();
       recent = null;
-    }
-    if (filter != null && windows.size() < before) {
-      filter.forgetBefore(
-          windows.values().stream()
-              .mapToLong(window -> window.firstPosition)
-              .reduce(position, Math::min));
     }
   }
 
@@ -297,41 +254,61 @@ final class WindowCounter {
     }
   }
 
-  /** Returns how many other rows it looked at. */
-  private int fold(long at, CountedWindow window) {
-    if (hasMoved(window)) {
-      // The window is counted again when a partition falls due, so this row's depot must have one.
-      partitionOf(window, at);
-      return 0;
+  /** Says whether it is done with the row. If not, an engine needs more turns for it. */
+  private boolean fold(Segment segment, long at, int index, long clock, RowBatch batch) {
+    int row = rows.rowOf(at);
+    if (clock < from) {
+      return true;
     }
-    long group = groupOf(at, window);
+    CountedWindow window = windowOf(clock, at);
+    List<Outcome> outcomes = members.of(segment, row, index, window, words, batch);
+    if (outcomes == null) {
+      return false;
+    }
+    batch.work += 1 + outcomes.size();
+    for (int i = 0; i < outcomes.size(); i++) {
+      Outcome outcome = outcomes.get(i);
+      // A moved window is counted again when a partition falls due, so each depot must have one.
+      Partition partition = partitionOf(window, outcome, segment, row);
+      if (!hasMoved(window) && isNew(outcome, at, clock, window, batch)) {
+        add(partition, nameOf(outcome, words, question.groupValues(), window), outcome, at);
+      }
+    }
+    return true;
+  }
+
+  /** Whether no earlier row of its key has given this member. */
+  private boolean isNew(
+      Outcome outcome, long at, long clock, CountedWindow window, RowBatch batch) {
+    int memberValues = words.length - 1;
     LongOpenHashSet seen = window.crowdedKeys.isEmpty() ? null : window.crowdedKeys.get(keyAt(at));
     int links = 0;
     for (long earlier = rows.previous(at);
         seen == null && earlier >= window.firstPosition;
         earlier = rows.previous(earlier)) {
+      batch.work++;
       if (++links > mostLinks) {
         LongList near = rowsNear(at, window);
-        links += near.size();
-        seen = groupsOf(near, at, window);
+        batch.work += near.size();
+        seen = membersOf(near, at, window);
         window.crowdedKeys.put(keyAt(at), seen);
-        window.crowdedGroups += seen.size();
-      } else if (isMember(earlier) && groupOf(earlier, window) == group) {
-        return links;
+        window.crowdedMembers += seen.size();
+      } else if ((!membersHaveClocks || rows.get(earlier, clockColumn) == clock)
+          && outcomesOf(earlier, window).contains(outcome)
+          && Arrays.equals(words, 0, memberValues, earlierWords, 0, memberValues)) {
+        return false;
       }
     }
-    if (seen == null || seen.add(group)) {
-      window.crowdedGroups += seen == null ? 0 : 1;
-      count(window, group, at);
-    }
-    return links;
+    boolean isNew = seen == null || seen.add(nameOf(outcome, words, memberValues, window));
+    window.crowdedMembers += isNew && seen != null ? 1 : 0;
+    return isNew;
   }
 
   /** Some rows of a row's key, with all the earlier ones in its window among them. */
   private LongList rowsNear(long at, CountedWindow window) {
     var near = new LongArrayList();
     if (rows.isHot(keyAt(at))) {
-      var first = new ClockIndex.Entry(keyAt(at), recentStart, Arrangement.NONE);
+      var first = new ClockIndex.Entry(keyAt(at), window.start, Arrangement.NONE);
       rows.hotRows()
           .after(first, window.end, Integer.MAX_VALUE)
           .forEach(entry -> near.add(entry.position()));
@@ -344,109 +321,88 @@ final class WindowCounter {
   }
 
   /** Of those rows that come before {@code at} and are in the window. */
-  private LongOpenHashSet groupsOf(LongList near, long at, CountedWindow window) {
-    return LongOpenHashSet.toSet(
-        near.longStream()
-            .filter(row -> window.firstPosition <= row && row < at && isMember(row))
-            .map(row -> groupOf(row, window)));
+  private LongOpenHashSet membersOf(LongList near, long at, CountedWindow window) {
+    var names = new LongOpenHashSet();
+    near.longStream()
+        .filter(row -> window.firstPosition <= row && row < at)
+        .forEach(
+            row ->
+                outcomesOf(row, window)
+                    .forEach(
+                        outcome ->
+                            names.add(nameOf(outcome, earlierWords, words.length - 1, window))));
+    return names;
   }
 
-  private void count(CountedWindow window, long group, long at) {
-    Partition partition = partitionOf(window, at);
+  /** Of the members that an earlier row has given to the window. It sets the earlier words. */
+  private List<Outcome> outcomesOf(long earlier, CountedWindow window) {
+    Segment segment = rows.segmentAt(earlier);
+    long clock = segment.get(rows.rowOf(earlier), clockColumn);
+    return Math.max(from, window.start) <= clock && clock <= window.end
+        ? members.ofEarlier(segment, rows.rowOf(earlier), window, earlierWords)
+        : List.of();
+  }
+
+  /** One word for an outcome and the first values of a member. */
+  private long nameOf(Outcome outcome, long[] values, int count, CountedWindow window) {
+    long name = outcome.number();
+    for (int value = 0; value < count; value++) {
+      name =
+          value == 0 && question.inputs().isEmpty() ? values[0] : window.pair(name, values[value]);
+    }
+    return name;
+  }
+
+  private void add(Partition partition, long group, Outcome outcome, long at) {
     if (partition.groups == null) {
       return;
     }
+    long weight = words[words.length - 1];
     int index = partition.groups.getOrDefault(group, -1);
     if (index < 0) {
       partition.groups.put(group, partition.counts.size());
-      partition.counts.add(1);
+      partition.counts.add(weight);
       partition.positions.add(at);
+      partition.outcomes.add(outcome);
       groups++;
     } else {
-      partition.counts.set(index, partition.counts.getLong(index) + 1);
+      partition.counts.set(index, partition.counts.getLong(index) + weight);
     }
   }
 
-  private Partition partitionOf(CountedWindow window, long at) {
-    long depot = depotColumn < 0 ? 0 : exactWord(at, depotColumn, window);
-    Partition partition = window.partitions.get(depot);
+  private Partition partitionOf(CountedWindow window, Outcome outcome, Segment segment, int row) {
+    BatchExpression depot = question.depot().orElse(null);
+    long name = depot == null ? outcome.number() : depotValue < 0 ? 0 : words[depotValue];
+    Partition partition = window.partitions.get(name);
     if (partition == null) {
-      partition = new Partition(window, depotColumn < 0 ? Depots.ALL : depotAt(at));
-      window.partitions.put(depot, partition);
+      partition =
+          new Partition(
+              window,
+              depot == null
+                  ? outcome.owners()
+                  : Depots.named(List.of(new String(depot.textAt(segment, row), UTF_8))));
+      window.partitions.put(name, partition);
       window.ordered.add(partition);
       partitions++;
     }
     return partition;
   }
 
-  private Depots depotAt(long at) {
-    var name = new Out();
-    rows.write(at, new int[] {depotColumn}, name);
-    return Depots.named(List.of((String) Values.decode(name.toBytes()).getFirst()));
-  }
-
-  /** Whether a row has been folded into the window that was looked up last. */
-  private boolean isMember(long at) {
-    Segment segment = rows.segmentAt(at);
-    long clock = segment.get(rows.rowOf(at), clockColumn);
-    return clock >= recentStart
-        && clock - recentStart < width
-        && passesTests(segment, rows.rowOf(at))
-        && (filter == null || filter.hasPassed(at));
-  }
-
   private CountedWindow windowOf(long clock, long at) {
-    if (recent == null || clock < recentStart || clock - recentStart >= width) {
-      recentStart = clock - Math.floorMod(clock, width);
+    if (recent == null || clock < recent.start || clock > recent.end) {
+      reweighRecent();
       recent =
-          windows.computeIfAbsent(recentStart, start -> new CountedWindow(start + width - 1, at));
+          windows.computeIfAbsent(
+              windowing.start(clock), start -> new CountedWindow(start, windowing.end(start), at));
     }
     return recent;
   }
 
-  private boolean passesTests(Segment segment, int row) {
-    for (int i = 0; i < testColumns.length; i++) {
-      boolean isEqual =
-          segment.get(row, testColumns[i]) == testValues[i]
-              && (testTexts[i].length == 0
-                  || Arrays.equals(segment.text(row, testColumns[i]), testTexts[i]));
-      if (isEqual != testsEqual[i]) {
-        return false;
-      }
-    }
-    return segment.get(row, clockColumn) >= from;
-  }
-
-  /** A word that names the row's group within its window. */
-  private long groupOf(long at, CountedWindow window) {
-    long group = 0;
-    for (int i = 0; i < groupColumns.length; i++) {
-      long value = exactWord(at, groupColumns[i], window);
-      group = i == 0 ? value : window.idOf(group) << Integer.SIZE | window.idOf(value);
-    }
-    return group;
-  }
-
-  private long exactWord(long at, int column, CountedWindow window) {
-    long word = rows.get(at, column);
-    return Symbols.isHash(word) && rows.hasSymbols(column)
-        ? window.wordOf(rows.text(at, column))
-        : word;
+  private void reweighRecent() {
+    windowBytes += recent == null ? 0 : recent.reweigh();
   }
 
   private long keyAt(long at) {
     return rows.get(at, rows.keyColumn());
-  }
-
-  private static long wordOf(Term constant) {
-    return constant instanceof Term.Symbol(String symbol)
-        ? Symbols.wordOf(symbol)
-        : ((Term.Numeric) constant).bits();
-  }
-
-  private static byte[] textOf(Term constant) {
-    return constant instanceof Term.Symbol(String symbol) && Symbols.isHash(Symbols.wordOf(symbol))
-        ? symbol.getBytes(UTF_8)
-        : new byte[0];
   }
 }

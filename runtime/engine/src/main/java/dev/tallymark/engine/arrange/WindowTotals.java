@@ -4,6 +4,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowTotals {
   /** A group's count, the position of one of its rows, and the closes that made it final. */
-  record Total(long position, long count, long end, Depots owners) {}
+  record Total(long position, ByteBuffer labels, long count, long end, Depots owners) {}
 
   private final WindowCounter counter;
   private final int stream;
@@ -120,6 +121,7 @@ final class WindowTotals {
       var total =
           new Total(
               next.positions.getLong(taken),
+              next.outcomes.get(taken).labels(),
               next.counts.getLong(taken),
               next.window.end,
               next.owners);

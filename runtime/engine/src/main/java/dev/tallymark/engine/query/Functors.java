@@ -1,7 +1,6 @@
 package dev.tallymark.engine.query;
 
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.NumberText;
 import dev.tallymark.language.core.PinnedZone;
@@ -178,15 +177,12 @@ final class Functors {
 
   private LongUnaryOperator calendar(Texts texts) {
     machine.countCode(ZONE_BYTES);
-    if (CalendarPeriods.areUsedBy(call)) {
-      return CalendarPeriods.function(call);
+    if (call.functor() != Functor.FORMAT_TIME) {
+      return TimeFields.function(call);
     }
     PinnedZone zone = PinnedZone.of(call);
     String wanted = ((Term.Symbol) call.arguments().get(1)).value();
-    if (call.functor() == Functor.PART_OF) {
-      var part = TimeFields.part(wanted);
-      return time -> TimeFields.local(time, zone).getLong(part);
-    }
+
     var formatter = TimeFields.formatter(wanted).orElseThrow();
     return time -> texts.of(formatter.format(TimeFields.local(time, zone)));
   }

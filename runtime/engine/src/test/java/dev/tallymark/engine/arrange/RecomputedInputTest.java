@@ -99,6 +99,13 @@ class RecomputedInputTest {
   }
 
   @Test
+  void aLoneRowIsNotPassedOverOnceItsKeyIsLoaded() {
+    RecomputedInput input = startingAt(Time.NEVER);
+    scan("a", 1, 2, 3, 5_000_000, 5_000_001, 5_000_002);
+    assertThat(handedBy(input)).containsExactly("a", "a");
+  }
+
+  @Test
   void aHotKeyIsNotQuadratic() {
     RecomputedInput input = startingAt(Time.NEVER);
     long[] work = new long[2];

@@ -17,6 +17,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
@@ -92,12 +93,13 @@ public final class Estimator {
 
   public static Estimate estimate(
       Genesis genesis, FleetProfile fleet, CostConstants costs, Plan plan, LookBack lookBack) {
-    var estimator = new Estimator(genesis, fleet, costs, plan);
+    var estimator = new Estimator(genesis, fleet, costs, FindExtracts.asItRuns(plan));
     estimator.findHistory(lookBack);
     plan.stages()
         .forEach(stage -> stage.strata().forEach(steps -> steps.forEach(estimator::noteDelay)));
     for (int stage = 0; stage < plan.stages().size(); stage++) {
-      estimator.findState(plan.stages().get(stage), stage == 0 ? Place.DEPOT : Place.SHARDS);
+      estimator.findState(
+          estimator.plan.stages().get(stage), stage == 0 ? Place.DEPOT : Place.SHARDS);
     }
     return estimator.result();
   }

@@ -5,12 +5,15 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Relation;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Carries the rates of the streams through a plan's steps. A recursion is followed round once. */
 final class PlanRates {
@@ -25,8 +28,15 @@ final class PlanRates {
       stage.tables().forEach(table -> relations.put(table.relation().name(), table.relation()));
       for (List<Step> stratum : stage.strata()) {
         // The steps that a recursion starts from may stand after those that read their rows.
+        Set<String> heads =
+            stratum.stream().map(step -> step.head().relation()).collect(Collectors.toSet());
+        List<Step> basesFirst =
+            stratum.stream()
+                .sorted(
+                    Comparator.comparing(step -> !Collections.disjoint(heads, Steps.inputs(step))))
+                .toList();
         for (int pass = 0; pass < 2; pass++) {
-          for (Step step : stratum) {
+          for (Step step : basesFirst) {
             if (!done.contains(step) && add(step, inputs, costs)) {
               done.add(step);
             }

@@ -1,0 +1,281 @@
+package dev.tallymark.engine.arrange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.WindowedCount;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.BatchOperator.Filter;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import dev.tallymark.storage.row.Segment;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the members that one row gives to a {@link WindowedCount}. It computes what it can. For the
+ * rest it asks a stateless engine, once for each value of the question's inputs in a window, and
+ * for each row whose arithmetic fails.
+ */
+final class RowMembers {
+  private static final int FUEL_PER_TURN = 4_096;
+
+  /**
+   * What only an engine can tell of a member.
+   *
+   * @param labels in the form of {@link Values}
+   * @param owners the depots that its total waits for, unless the question names one
+   */
+  record Outcome(int number, ByteBuffer labels, Depots owners) {}
+
+  /** An engine's answer. {@code values} are the question's, if the row gives a member. */
+  record Verdict(List<Outcome> outcomes, List<Object> values) {}
+
+  /** A question over the columns of one arrangement. Equal ones have equal totals. */
+  record Compiled(
+      List<Filter> filters,
+      Term window,
+      List<BatchExpression> values,
+      int groupValues,
+      Optional<List<BatchExpression>> inputs,
+      Optional<BatchExpression> depot) {
+    static Compiled of(WindowedCount.Question question, ArrangedTable table) {
+      Function<Term, BatchExpression> compile = term -> table.compile(term, question.row());
+      return new Compiled(
+          table.compile(question.filters(), question.row()),
+          Substitution.by(clock -> new Variable("", clock.type())).apply(question.window()),
+          question.values().stream().map(compile).toList(),
+          question.group().size(),
+          question.inputs().map(inputs -> inputs.stream().map(compile).toList()),
+          question.depot().map(compile));
+    }
+
+    /**
+     * An engine can fail in the middle of a row, and rules that compute alike may differ where that
+     * overflows.
+     */
+    boolean mayBeShared() {
+      return inputs.isEmpty()
+          && Stream.concat(
+                  values.stream(),
+                  filters.stream().flatMap(one -> Stream.of(one.left(), one.right())))
+              .allMatch(one -> one.nodes() == 1);
+    }
+  }
+
+  private static final List<Outcome> UNLABELLED =
+      List.of(new Outcome(0, ByteBuffer.allocate(0), Depots.ALL));
+
+  private final LongFunction<byte[]> rows;
+  private final Engine.Setup setup;
+  private final String source;
+  private final Filter[] filters;
+  private final BatchExpression[] values;
+  private final BatchExpression @Nullable [] inputs;
+  private final Set<ByteBuffer> members = new LinkedHashSet<>();
+  private final Set<ByteBuffer> awaited = new LinkedHashSet<>();
+  private @Nullable Engine engine;
+
+  /** The values and then the inputs of a batch's rows, in the batch's own memory. */
+  private final long[][] vectors;
+
+  private boolean hasVectors;
+
+  /** Takes the verdict on the row that the engine is working on. */
+  private @Nullable Consumer<Verdict> asked;
+
+  RowMembers(Engine.Setup ofProgram, ArrangedTable table, ArrangedRead read, Compiled question) {
+    rows = table.rowReader();
+    setup =
+        new Engine.Setup(
+            ofProgram.schema(),
+            read.count().orElseThrow().evaluator(),
+            ofProgram.statics(),
+            Time.NEVER);
+    source = read.relation();
+    filters = question.filters.toArray(Filter[]::new);
+    values = question.values.toArray(BatchExpression[]::new);
+    inputs = question.inputs.map(all -> all.toArray(BatchExpression[]::new)).orElse(null);
+    vectors = new long[values.length + (inputs == null ? 0 : inputs.length)][];
+  }
+
+  /**
+   * Drops the batch's rows that fail a filter and computes the others, unless some arithmetic
+   * fails.
+   */
+  void prepare(RowBatch batch) {
+    hasVectors = false;
+    try {
+      for (Filter filter : filters) {
+        filter.apply(batch, batch.rows);
+      }
+      for (int i = 0; i < vectors.length; i++) {
+        vectors[i] = expression(i).evaluate(batch, batch.rows, i);
+      }
+      hasVectors = true;
+    } catch (ArithmeticException _) {
+      // Each row is then computed by itself.
+    }
+  }
+
+  /** The batch's vectors from this one on are free. */
+  int depth() {
+    return vectors.length;
+  }
+
+  private BatchExpression expression(int number) {
+    return number < values.length ? values[number] : requireNonNull(inputs)[number - values.length];
+  }
+
+  /**
+   * One outcome for each member, or null if the engine needs more turns, and this must be called
+   * again.
+   *
+   * @param index that of the row among those of the prepared batch
+   * @param words gets the question's values, with words that are exact within the window
+   */
+  @Nullable List<Outcome> of(
+      Segment segment, int row, int index, CountedWindow window, long[] words, RowBatch batch) {
+    List<Outcome> known =
+        asked == null ? find(segment, row, hasVectors ? index : -1, window, words, true) : null;
+    if (asked == null) {
+      return known;
+    }
+    long before = requireNonNull(engine).work();
+    boolean isDone = engine.run(FUEL_PER_TURN);
+    batch.work += (engine.work() - before) * RowBatch.VALUES_PER_FUEL;
+    if (!isDone) {
+      return null;
+    }
+    asked.accept(takeVerdict(window));
+    asked = null;
+    return ofEarlier(segment, row, window, words);
+  }
+
+  /** The same for a row that has been asked about, or that is known to give no member. */
+  List<Outcome> ofEarlier(Segment segment, int row, CountedWindow window, long[] words) {
+    return find(segment, row, -1, window, words, false);
+  }
+
+  long bytes() {
+    return engine == null ? 0 : engine.stateBytes();
+  }
+
+  long undefinedResults() {
+    return engine == null ? 0 : engine.undefinedResults();
+  }
+
+  private long wordOf(int number, Segment segment, int row, int index, CountedWindow window) {
+    BatchExpression value = expression(number);
+    return window.exactWord(
+        index < 0 ? value.valueAt(segment, row) : vectors[number][index], value, segment, row);
+  }
+
+  /** {@code index} is negative if the row has no vectors. */
+  private List<Outcome> find(
+      Segment segment, int row, int index, CountedWindow window, long[] words, boolean mayAsk) {
+    long name = 0;
+    try {
+      for (int i = 0; index < 0 && i < filters.length; i++) {
+        if (!filters[i].passes(segment, row)) {
+          return List.of();
+        }
+      }
+      for (int value = 0; value < values.length; value++) {
+        words[value] = wordOf(value, segment, row, index, window);
+      }
+      if (inputs == null) {
+        return UNLABELLED;
+      }
+      for (int input = 0; input < inputs.length; input++) {
+        long word = wordOf(values.length + input, segment, row, index, window);
+        name = input == 0 ? word : window.pair(name, word);
+      }
+    } catch (ArithmeticException _) {
+      return findByEngineAlone(segment, row, window, words, mayAsk);
+    }
+    Verdict verdict = recall(window.verdictsByInputs, name, segment.start() + row, mayAsk);
+    return verdict == null ? List.of() : verdict.outcomes;
+  }
+
+  private List<Outcome> findByEngineAlone(
+      Segment segment, int row, CountedWindow window, long[] words, boolean mayAsk) {
+    long position = segment.start() + row;
+    Verdict verdict = recall(window.verdictsByPosition, position, position, mayAsk);
+    if (verdict == null) {
+      return List.of();
+    }
+    for (int value = 0; value < verdict.values.size(); value++) {
+      words[value] =
+          verdict.values.get(value) instanceof Long number
+              ? number
+              : wordOf(value, segment, row, -1, window);
+    }
+    return verdict.outcomes;
+  }
+
+  private @Nullable Verdict recall(
+      Long2ObjectOpenHashMap<Verdict> verdicts, long name, long position, boolean mayAsk) {
+    Verdict verdict = verdicts.get(name);
+    if (verdict == null && mayAsk) {
+      if (engine == null) {
+        engine =
+            Engines.create(
+                setup,
+                (send, tuple) ->
+                    (send == 0 ? members : awaited).add(ByteBuffer.wrap(tuple.values())));
+      }
+      engine.receive(source, new Tuple(rows.apply(position), 0, Need.NOTHING));
+      asked = given -> verdicts.put(name, given);
+    }
+    return verdict;
+  }
+
+  private Verdict takeVerdict(CountedWindow window) {
+    var depots = new LinkedHashMap<ByteBuffer, List<String>>();
+    members.forEach(member -> depots.put(from(values.length, member), new ArrayList<>()));
+    awaited.forEach(
+        one ->
+            requireNonNull(depots.get(from(1, one)))
+                .add((String) Values.decode(one.array()).getFirst()));
+    var verdict =
+        new Verdict(
+            depots.entrySet().stream()
+                .map(
+                    one ->
+                        window.outcome(
+                            one.getKey(),
+                            one.getValue().isEmpty() ? Depots.ALL : Depots.named(one.getValue())))
+                .toList(),
+            members.isEmpty()
+                ? List.of()
+                : Values.decode(members.iterator().next().array()).subList(0, values.length));
+    members.clear();
+    awaited.clear();
+    return verdict;
+  }
+
+  private static ByteBuffer from(int column, ByteBuffer tuple) {
+    byte[] bytes = tuple.array();
+    return ByteBuffer.wrap(Arrays.copyOfRange(bytes, Values.offset(bytes, column), bytes.length));
+  }
+}
