@@ -87,10 +87,11 @@ class SchemaGrowthTest {
 
   @Test
   void norDoesOneThatCountsWholeFactsOnTheShards() {
-    Deployment before = deploy("before", COUNTED, StartPoint.BEGINNING, LocalWork.ALL_ON_SHARDS);
+    String counted = COUNTED.replace("h <= u, u < h + 1h", "bucket(u, 1h) = h");
+    Deployment before = deploy("before", counted, StartPoint.BEGINNING, LocalWork.ALL_ON_SHARDS);
     fleet.scan("P1", "d000", 5, "arrive");
     grow();
-    Deployment after = deploy("after", COUNTED, StartPoint.BEGINNING, LocalWork.ALL_ON_SHARDS);
+    Deployment after = deploy("after", counted, StartPoint.BEGINNING, LocalWork.ALL_ON_SHARDS);
     append("d000-a", SCAN, scan("P1", "side"));
     append("d000-a", SCAN, scan("P2", "side"));
     append("d000-a", SCAN, scan("P2", "main"));

@@ -53,6 +53,7 @@ public record ArrangedRead(
       Atom atom,
       List<Comparison> filters,
       List<ListedSymbols> listed,
+      List<ListedPairs> pairs,
       List<Lookup> lookups,
       Optional<KeySource> keySource,
       long leastClock) {}
@@ -71,6 +72,7 @@ public record ArrangedRead(
       Atom atom,
       List<Comparison> conditions,
       List<ListedSymbols> listed,
+      List<ListedPairs> pairs,
       Set<Variable> outer) {}
 
   /**

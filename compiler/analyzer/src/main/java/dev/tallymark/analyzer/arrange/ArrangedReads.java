@@ -142,6 +142,7 @@ public final class ArrangedReads {
                         List.of(),
                         List.of(),
                         List.of(),
+                        List.of(),
                         Optional.of(one.pending),
                         Time.NEVER));
     return new ArrangedRead(
@@ -151,7 +152,13 @@ public final class ArrangedReads {
         uses.size() > MAX_TRIGGERS
             ? List.of(
                 new Trigger(
-                    everyRow, List.of(), List.of(), List.of(), Optional.empty(), Time.NEVER))
+                    everyRow,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    Optional.empty(),
+                    Time.NEVER))
             : Stream.concat(
                     uses.stream().map(use -> trigger(use.join, use.atom)), cancelling.stream())
                 .toList(),
@@ -222,12 +229,19 @@ public final class ArrangedReads {
 
   private Trigger trigger(Step.Join join, Atom atom) {
     List<Comparison> comparisons = comparisonsOf(join.body());
-    Set<Variable> own = Variables.bound(comparisons, Variables.of(atom));
+    List<ListedPairs> pairs = ListedPairs.in(join.body(), Variables.of(join.head()), schema);
+    Set<Variable> ofRow = Variables.of(atom);
+    for (ListedPairs pair : pairs) {
+      if (!pair.negated() && (ofRow.contains(pair.first()) || ofRow.contains(pair.second()))) {
+        ofRow.addAll(List.of(pair.first(), pair.second()));
+      }
+    }
+    Set<Variable> own = Variables.bound(comparisons, ofRow);
     List<ListedSymbols> listed = listedIn(join.body(), Set.of());
     var lookups = new ArrayList<Lookup>();
     for (Atom other : atomsOf(join.body())) {
       if (lookups.size() < MAX_LOOKUPS && !other.equals(atom) && sharesKey(other, atom)) {
-        lookups.add(new Lookup(false, other, comparisons, listed, Set.of()));
+        lookups.add(new Lookup(false, other, comparisons, listed, pairs, Set.of()));
       }
     }
     addRefutations(join.head(), atom, lookups);
@@ -235,6 +249,7 @@ public final class ArrangedReads {
         atom,
         comparisons.stream().filter(one -> own.containsAll(Variables.of(one))).toList(),
         listed,
+        pairs,
         lookups,
         keySource(new Use(join, atom)),
         leastClock(new Use(join, atom)));
@@ -260,11 +275,12 @@ public final class ArrangedReads {
       List<Atom> atoms = atomsOf(body).stream().filter(this::isArranged).toList();
       List<ListedSymbols> listed =
           listedIn(body, outer).stream().filter(ListedSymbols::isWhole).toList();
+      List<ListedPairs> pairs = ListedPairs.in(body, outer, schema);
       if (refuting.isPresent()
           && atoms.size() == 1
-          && comparisonsOf(body).size() + listed.size() == body.size() - 1
+          && comparisonsOf(body).size() + listed.size() + pairs.size() == body.size() - 1
           && sharesKey(atoms.getFirst(), trigger)) {
-        lookups.add(new Lookup(true, atoms.getFirst(), comparisonsOf(body), listed, outer));
+        lookups.add(new Lookup(true, atoms.getFirst(), comparisonsOf(body), listed, pairs, outer));
       }
       current = names.apply(decide.head());
     }

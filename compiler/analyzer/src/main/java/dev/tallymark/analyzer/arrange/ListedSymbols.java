@@ -149,7 +149,7 @@ public record ListedSymbols(
   }
 
   /** Empty unless the atom has nothing but symbols and distinct variables. */
-  private static Optional<TableColumn> columnOf(Atom atom, Term value, Schema schema) {
+  static Optional<TableColumn> columnOf(Atom atom, Term value, Schema schema) {
     long others = atom.arguments().stream().filter(term -> !(term instanceof Term.Symbol)).count();
     return isTable(atom, schema)
             && value.type() == Type.SYMBOL
@@ -160,7 +160,7 @@ public record ListedSymbols(
         : Optional.empty();
   }
 
-  private static boolean isTable(Atom atom, Schema schema) {
+  static boolean isTable(Atom atom, Schema schema) {
     return schema.statics().stream()
         .anyMatch(one -> one.name().equals(RunScope.relationOf(atom.relation())));
   }

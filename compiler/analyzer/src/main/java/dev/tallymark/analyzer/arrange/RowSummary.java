@@ -95,7 +95,7 @@ public record RowSummary(
       return Optional.empty();
     }
     var terms =
-        new RowTerms(atom, spec.keyIndex(), selection.body().subList(1, selection.body().size()));
+        new RowTerms(atom, spec, schema, selection.body().subList(1, selection.body().size()));
     var inHead =
         Substitution.by(
             column ->
@@ -126,7 +126,7 @@ public record RowSummary(
             least,
             greatest);
     return terms.inputs.contains(terms.key)
-            || terms.inputs.contains(terms.row.get(spec.clockIndex(schema)))
+            || terms.inputs.contains(terms.clock)
             || summary.values().size() + summary.filters.size() > MAX_TERMS
         ? Optional.empty()
         : Optional.of(summary);

@@ -4,16 +4,19 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,6 +53,7 @@ public final class RowTerms {
 
   final List<Variable> row = new ArrayList<>();
   final Variable key;
+  final Variable clock;
   boolean needsEngine;
   final Set<Term> inputs = new LinkedHashSet<>();
   private final List<Comparison> filters = new ArrayList<>();
@@ -58,11 +62,21 @@ public final class RowTerms {
   /** What an aggregate or a range binds, which an equality only tests. */
   private final Set<Variable> results = new HashSet<>();
 
-  RowTerms(Atom atom, int keyIndex, List<Literal> others) {
+  /** The variables that range over the multiples of a number. */
+  private final Map<Term, Long> steps = new HashMap<>();
+
+  RowTerms(Atom atom, ArrangementSpec spec, Schema schema, List<Literal> others) {
     for (Literal literal : others) {
       switch (literal) {
         case Aggregate aggregate -> results.add(aggregate.result());
-        case Literal.Range range -> results.add(range.value());
+        case Literal.Range range -> {
+          results.add(range.value());
+          if (range.from() instanceof Term.Numeric(long from, _)
+              && from == 0
+              && range.step().orElse(null) instanceof Term.Numeric(long step, _)) {
+            steps.put(range.value(), step);
+          }
+        }
         default -> {}
       }
     }
@@ -75,7 +89,8 @@ public final class RowTerms {
         left.add(Literals.equal(row.getLast(), argument));
       }
     }
-    key = row.get(keyIndex);
+    key = row.get(spec.keyIndex());
+    clock = row.get(spec.clockIndex(schema));
     while (left.removeIf(this::define)) {
       // Each definition may make another possible.
     }
@@ -126,6 +141,18 @@ public final class RowTerms {
   void addInputsOf(Term term) {
     if (row.contains(term) || (isComputed(term) && !Variables.of(term).isEmpty())) {
       inputs.add(plain(term));
+    } else if (term instanceof Term.Call window
+        && window.functor() == Functor.BUCKET
+        && window.arguments().getFirst() instanceof Term.Call shifted
+        && shifted.functor() == Functor.SUBTRACT
+        && shifted.arguments().getFirst().equals(clock)
+        && window.arguments().getLast() instanceof Term.Numeric(long step, _)
+        && step > 0
+        && steps.getOrDefault(shifted.arguments().getLast(), 0L) == step) {
+      // The windows of a `hop` follow from the latest of them.
+      inputs.add(
+          new Term.Call(
+              Functor.BUCKET, List.of(clock, window.arguments().getLast()), window.type()));
     } else if (term instanceof Term.Call call) {
       call.arguments().forEach(this::addInputsOf);
     }

@@ -82,8 +82,8 @@ public record WindowedCount(
 
   /** The rule's body begins with the arranged table, and reads nothing else that changes. */
   public static Members membersOf(Step.Join rule, ArrangementSpec spec, Schema schema) {
-    RowTerms terms = termsOf(rule.body(), spec);
-    Variable clock = terms.row.get(spec.clockIndex(schema));
+    RowTerms terms = termsOf(rule.body(), spec, schema);
+    Variable clock = terms.clock;
     List<Optional<Term>> columns =
         rule.head().arguments().stream().map(column -> computed(column, terms)).toList();
     List<Integer> windows =
@@ -108,8 +108,8 @@ public record WindowedCount(
         && Variables.of(test.right()).isEmpty();
   }
 
-  private static RowTerms termsOf(List<Literal> body, ArrangementSpec spec) {
-    return new RowTerms((Atom) body.getFirst(), spec.keyIndex(), body.subList(1, body.size()));
+  private static RowTerms termsOf(List<Literal> body, ArrangementSpec spec, Schema schema) {
+    return new RowTerms((Atom) body.getFirst(), spec, schema, body.subList(1, body.size()));
   }
 
   private static Optional<Term> computed(Term column, RowTerms terms) {
@@ -144,7 +144,7 @@ public record WindowedCount(
       Table arranged, Stage stage, Step.Join rule, Step.Decide decide, Variable shard) {
     WindowedCount count(List<Step> counting, Schema schema) {
       ArrangementSpec spec = arranged.arranged().orElseThrow();
-      RowTerms terms = termsOf(rule.body().subList(0, rule.body().size() - 1), spec);
+      RowTerms terms = termsOf(rule.body().subList(0, rule.body().size() - 1), spec, schema);
       var total = (Aggregate) decide.point();
       var need = (Wait.Close) decide.need().getFirst();
       Variable window = Variables.ofTerms(need.through()).iterator().next();

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.bench.programs.Programs;
+import dev.tallymark.bench.programs.Shape;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Profile;
@@ -56,12 +57,13 @@ import org.jspecify.annotations.Nullable;
  * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start] [shards]}. {@code PROGRAMS} is
  * {@code missing}, for copies with different bounds; {@code variants}, for it and the twenty other
  * ways to write it, or {@code variants:PATTERN} for some of them; or a pattern for the names of
- * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}; or {@code
- * FOLDER:PATTERN}, for the files {@code NAME_SHAPE.dl} there whose shapes match. With {@code hot},
- * one parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of
- * the hours does, so that what comes before is their backfill. With {@code shards}, the work of
- * single depots is planned on the shards, and with {@code all} their plain selections too. With
- * {@code chosen}, each program gets the plan that a fleet of the target's size would choose.
+ * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}; a set such
+ * as {@code practice-broad}; or {@code FOLDER:PATTERN}, for the files {@code NAME_SHAPE.dl} there
+ * whose shapes match. With {@code hot}, one parcel has a tenth of the scans. With {@code start},
+ * programs start where the last sixth of the hours does, so that what comes before is their
+ * backfill. With {@code shards}, the work of single depots is planned on the shards, and with
+ * {@code all} their plain selections too. With {@code chosen}, each program gets the plan that a
+ * fleet of the target's size would choose.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
  * depots. The first five sixths of the hours come as a backfill does, an hour of each depot at a
@@ -269,6 +271,10 @@ public final class SharingCosts {
           Programs.missingVariants().stream()
               .filter(program -> program.name().matches(names))
               .map(program -> new Source(program.name(), program.source())));
+    }
+    if (Shape.SETS.contains(which)) {
+      return Stream.generate(new Programs(profile, List.of(which))::next)
+          .map(program -> new Source(program.shape().name(), program.source()));
     }
     var examples = new ArrayList<Source>();
     try (Stream<Path> files = Files.list(northgate.resolve("programs"))) {

@@ -86,6 +86,7 @@ public final class Variants {
           "out(\"any\", m) :- move{at: s}, w = bucket(s, 8), m = max 60 / (x - t) : { scan{at: t, due: x}, w <= t, t < w + 8 }.",
           "out(e, w) :- move{depot: d, next: e, at: t}, (d != e; t > #), w = bucket(t, 2 + #).",
           "out(c, w) :- pack{container: c, at: t}, w = bucket(t, 2 + #).",
+          "out(d, hop(t, 6ms, 3ms)) :- move{depot: d, at: t}.",
           """
     .decl slack(d: symbol, w: time, m: time)
     slack(d, w, x - t) :- scan{depot: d, at: t, due: x}, w = bucket(t, 2 + #).

@@ -11,6 +11,7 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.storage.row.Segment;
 import dev.tallymark.storage.row.Symbols;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -227,6 +228,60 @@ sealed interface BatchExpression {
         words[i] = set.has(words[i], symbol, batch, selection.slots[i]) ? 1 : 0;
       }
       return words;
+    }
+  }
+
+  /** 1 if a symbol has that partner, or any if none is given, and else 0. */
+  record IsPaired(BatchExpression symbol, Optional<BatchExpression> partner, SymbolPairs pairs)
+      implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] words = symbol.evaluate(batch, selection, depth);
+      long[] others =
+          partner.isEmpty() ? words : partner.get().evaluate(batch, selection, depth + 1);
+      batch.work += selection.size;
+      for (int i = 0; i < selection.size; i++) {
+        int slot = selection.slots[i];
+        boolean isPaired =
+            pairs.partners().get(words[i]) instanceof LongSet listed
+                && pairs.isItsOwn(words[i], symbol, batch, slot)
+                && (partner.isEmpty()
+                    || (listed.contains(others[i])
+                        && pairs.isItsOwn(others[i], partner.get(), batch, slot)));
+        words[i] = isPaired ? 1 : 0;
+      }
+      return words;
+    }
+  }
+
+  /** The only partner of a symbol that is known to have one. */
+  record PartnerOf(BatchExpression symbol, SymbolPairs pairs) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] words = symbol.evaluate(batch, selection, depth);
+      batch.work += selection.size;
+      for (int i = 0; i < selection.size; i++) {
+        words[i] = of(words[i]);
+      }
+      return words;
+    }
+
+    @Override
+    public boolean isSymbol() {
+      return true;
+    }
+
+    @Override
+    public byte[] text(RowBatch batch, int slot) {
+      byte[] text = symbol.text(batch, slot);
+      return pairs.textOf(of(Symbols.wordOf(text, 0, text.length)));
+    }
+
+    private long of(long word) {
+      if (!(pairs.partners().get(word) instanceof LongSet listed)) {
+        throw new ArithmeticException("no partner");
+      }
+      return listed.iterator().nextLong();
     }
   }
 

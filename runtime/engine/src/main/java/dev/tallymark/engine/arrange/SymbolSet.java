@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.arrange.ListedSymbols;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.storage.row.Symbols;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -31,29 +32,38 @@ record SymbolSet(Set<String> symbols, LongSet words) {
           source.tests().stream()
               .map(test -> testOf(test, pattern.indexOf(test.value()), tables))
               .reduce(_ -> true, Predicate::and);
-      if (!(tables.get(source.rows().relation()) instanceof List<byte[]> rows)
-          || rows.size() > MAX_ROWS) {
+      Optional<List<List<Object>>> rows = rowsOf(source.rows(), tables);
+      if (rows.isEmpty()) {
         return Optional.empty();
       }
-      for (byte[] encoded : rows) {
-        List<Object> row = Values.decode(encoded);
-        // The engine fills in the columns that a table has gained since.
-        if (row.size() < pattern.size()) {
-          return Optional.empty();
-        }
-        if (passes.test(row)
-            && IntStream.range(0, pattern.size())
-                .allMatch(
-                    i ->
-                        !(pattern.get(i) instanceof Term.Symbol(String wanted))
-                            || wanted.equals(row.get(i)))) {
-          symbols.add((String) row.get(source.column()));
-        }
-      }
+      rows.get().stream()
+          .filter(passes)
+          .forEach(row -> symbols.add((String) row.get(source.column())));
     }
     var words = new LongOpenHashSet();
     symbols.forEach(symbol -> words.add(Symbols.wordOf(symbol)));
     return Optional.of(new SymbolSet(symbols, words));
+  }
+
+  /** The rows that have the atom's symbols. Empty if the table is left to the engine. */
+  static Optional<List<List<Object>>> rowsOf(Atom atom, Map<String, List<byte[]>> tables) {
+    List<Term> pattern = atom.arguments();
+    return Optional.ofNullable(tables.get(atom.relation()))
+        .filter(rows -> rows.size() <= MAX_ROWS)
+        .map(rows -> rows.stream().map(Values::decode).toList())
+        // The engine fills in the columns that a table has gained since.
+        .filter(rows -> rows.stream().allMatch(row -> row.size() >= pattern.size()))
+        .map(
+            rows ->
+                rows.stream()
+                    .filter(
+                        row ->
+                            IntStream.range(0, pattern.size())
+                                .allMatch(
+                                    i ->
+                                        !(pattern.get(i) instanceof Term.Symbol(String wanted))
+                                            || wanted.equals(row.get(i))))
+                    .toList());
   }
 
   private static Predicate<List<Object>> testOf(

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
+import dev.tallymark.analyzer.arrange.ListedPairs;
 import dev.tallymark.analyzer.arrange.ListedSymbols;
 import dev.tallymark.analyzer.arrange.VariableWait;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
@@ -183,10 +185,12 @@ final class TriggerFilter {
   private List<BatchOperator> compile(Trigger trigger) {
     var scope = new Scope(Map.of());
     scope.bind(trigger.atom(), own, column -> new OwnColumn(sifted, column));
+    scope.pair(variableWait.isEmpty() ? trigger.pairs() : List.of());
     variableWait.ifPresentOrElse(wait -> compile(wait, scope), () -> scope.test(trigger.filters()));
     trigger.listed().forEach(scope::test);
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
     var tested = new HashSet<>(trigger.filters());
+    tested.removeIf(test -> !scope.known.keySet().containsAll(Variables.of(test)));
     for (Lookup lookup : cheapestFirst(trigger.lookups())) {
       var inner = new Scope(scope.known);
       compile(lookup, inner, tested)
@@ -218,6 +222,11 @@ final class TriggerFilter {
     Arrangement searched = table.arrangement();
     Set<Variable> given = Set.copyOf(inner.known.keySet());
     inner.bind(lookup.atom(), table, column -> new PartnerColumn(searched, column));
+    inner.pair(
+        lookup.pairs().stream()
+            .filter(
+                one -> lookup.negated() || !given.containsAll(List.of(one.first(), one.second())))
+            .toList());
     inner.test(
         lookup.conditions().stream()
             .filter(one -> lookup.negated() || !tested.contains(one))
@@ -373,6 +382,32 @@ final class TriggerFilter {
                       SymbolSet.of(listed, statics)
                           .map(set -> new BatchExpression.IsListed(symbol, set))),
           Optional.of(new Constant(0)));
+    }
+
+    void pair(List<ListedPairs> listed) {
+      var left = new ArrayList<>(listed);
+      while (left.removeIf(one -> pair(one) || pair(one.turned()))) {
+        // Each partner may have one of its own.
+      }
+      isExact &= left.isEmpty();
+    }
+
+    private boolean pair(ListedPairs listed) {
+      Optional<BatchExpression> partner = expression(listed.second());
+      boolean defines = !listed.negated() && !known.containsKey(listed.second());
+      if (!(expression(listed.first()).orElse(null) instanceof BatchExpression symbol)
+          || (partner.isEmpty() && !defines)
+          || !(SymbolPairs.of(listed, statics).orElse(null) instanceof SymbolPairs pairs)
+          || (defines && !pairs.hasOnePartnerEach())) {
+        return false;
+      }
+      filters.add(
+          new Filter(
+              listed.negated() ? Operator.EQUAL : Operator.NOT_EQUAL,
+              new BatchExpression.IsPaired(symbol, partner, pairs),
+              new Constant(0)));
+      known.putIfAbsent(listed.second(), Optional.of(new BatchExpression.PartnerOf(symbol, pairs)));
+      return true;
     }
 
     private boolean define(Comparison test) {
