@@ -57,9 +57,12 @@ final class Berth {
   /** Under steady deploys a twin may be good for only one part of each second, so looks drift. */
   private static final long MOVING_MILLIS = 900;
 
-  /** A copy that had no room is tried again after this time, or once the disk has so much more. */
-  private static final long NO_ROOM_MILLIS = 120_000;
+  /** A copy that had no room is tried again after a pause, which doubles while the want lasts. */
+  private static final long FIRST_NO_ROOM_MILLIS = 15_000;
 
+  private static final long LAST_NO_ROOM_MILLIS = 120_000;
+
+  /** The pause ends once the disk has so much more room. */
   private static final long MORE_ROOM_BYTES = 16 << 20;
 
   private final Host host;
@@ -95,6 +98,7 @@ final class Berth {
   /** Its twin has stopped for a file that may be damaged. */
   private boolean damaged;
 
+  private long noRoomMillis = FIRST_NO_ROOM_MILLIS;
   private long noRoomUntil = Long.MIN_VALUE;
   private long tooLittleFreeBytes;
 
@@ -560,7 +564,8 @@ final class Berth {
     @Override
     public void lacksRoom() {
       LOG.warn("the disk has no room for a copy of {}", shard);
-      noRoomUntil = host.clock().steadyMillis() + NO_ROOM_MILLIS;
+      noRoomUntil = host.clock().steadyMillis() + noRoomMillis;
+      noRoomMillis = Math.min(2 * noRoomMillis, LAST_NO_ROOM_MILLIS);
       tooLittleFreeBytes = freeAtFirst;
       search.restart();
       stop();
@@ -577,6 +582,7 @@ final class Berth {
         LOG.info(
             "copied {} from {}: {} bytes in {} ms", shard, done.lender(), done.bytes(), millis);
         store.finishCopy();
+        noRoomMillis = FIRST_NO_ROOM_MILLIS;
         start();
       } else {
         LOG.warn("the copy of {} from {} broke off", shard, done.lender());
