@@ -76,3 +76,5 @@ A start no longer adds a keyed copy of the same links. `manifest` has one stage 
 A place in the log is none, since facts that outlive an expiry move. A hash would put private values on the wire.
 
 **A state is still kept by each program.** Reading it from the store would keep its streams for ever, where compaction keeps only what holds.
+
+Later decisions changed [who chooses, and where a state is kept](a-plan-that-the-store-can-serve-is-tried-first.md), and gave rows [an identity](a-facts-identity-is-its-place-in-the-log.md).
