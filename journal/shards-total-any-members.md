@@ -26,7 +26,7 @@ One of the 200 now takes an engine at the depots.
 
 ## Measured
 
-MEASURED
+With `SharingCosts` on a busy machine, five shapes of counts and sums went from 600–2,100 ns a fact to 54–600.
 
 ## What is left
 

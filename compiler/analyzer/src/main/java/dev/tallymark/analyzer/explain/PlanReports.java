@@ -19,7 +19,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
@@ -47,7 +47,7 @@ final class PlanReports {
   private final List<Map<String, String>> homes = new ArrayList<>();
 
   PlanReports(Plan plan) {
-    this.plan = FindExtracts.asItRuns(plan);
+    this.plan = NumberFacts.asItRuns(plan);
     this.fleet = plan.stages().size() > 1;
     this.whereabouts = new Whereabouts(plan);
     this.buckets = Buckets.of(plan);

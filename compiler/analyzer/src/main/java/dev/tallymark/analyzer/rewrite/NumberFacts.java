@@ -4,6 +4,8 @@ import dev.tallymark.analyzer.ir.Subjects;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
@@ -67,6 +69,27 @@ public final class NumberFacts {
       pass.clauses.add(clause.part(clause.rule().head(), body));
     }
     return new Draft(pass.clauses, pass.ranks, pass.written);
+  }
+
+  /**
+   * The plan without the state that its depots would keep to number facts, if all that they send is
+   * arranged.
+   */
+  public static Plan asItRuns(Plan plan) {
+    Stage depots = plan.stages().getFirst();
+    List<String> arranged =
+        plan.stages().stream()
+            .flatMap(stage -> stage.tables().stream())
+            .filter(table -> table.arranged().isPresent())
+            .map(table -> table.relation().name())
+            .toList();
+    if (depots.strata().stream().flatMap(List::stream).noneMatch(NumberFacts::isNumbering)
+        || !depots.sends().stream().allMatch(send -> arranged.contains(send.relation()))) {
+      return plan;
+    }
+    var stages = new ArrayList<>(plan.stages());
+    stages.set(0, new Stage(depots.tables(), depots.strata(), depots.sends(), true));
+    return plan.with(stages);
   }
 
   /** Whether this pass has made the step. */

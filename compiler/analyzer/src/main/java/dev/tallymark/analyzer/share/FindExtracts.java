@@ -9,7 +9,6 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
@@ -60,30 +59,13 @@ public final class FindExtracts {
 
   /** For a plan that is laid out for a fleet. */
   public static Outline in(Plan plan) {
-    return new FindExtracts(plan.stages().getFirst(), plan.schema()).split(arrangedIn(plan));
-  }
-
-  /**
-   * The plan without the state that its depots would keep only to derive arranged rows, which they
-   * never do.
-   */
-  public static Plan asItRuns(Plan plan) {
-    Stage depots = plan.stages().getFirst();
-    if (depots.strata().stream().flatMap(List::stream).noneMatch(NumberFacts::isNumbering)
-        || in(plan).remainder().isPresent()) {
-      return plan;
-    }
-    var stages = new ArrayList<>(plan.stages());
-    stages.set(0, new Stage(depots.tables(), depots.strata(), depots.sends(), true));
-    return plan.with(stages);
-  }
-
-  private static Set<String> arrangedIn(Plan plan) {
-    return plan.stages().stream()
-        .flatMap(stage -> stage.tables().stream())
-        .filter(table -> table.arranged().isPresent())
-        .map(table -> table.relation().name())
-        .collect(Collectors.toSet());
+    Set<String> arranged =
+        plan.stages().stream()
+            .flatMap(stage -> stage.tables().stream())
+            .filter(table -> table.arranged().isPresent())
+            .map(table -> table.relation().name())
+            .collect(Collectors.toSet());
+    return new FindExtracts(plan.stages().getFirst(), plan.schema()).split(arranged);
   }
 
   /** The rows of arranged tables are no part of it: each twin orders those for all its programs. */

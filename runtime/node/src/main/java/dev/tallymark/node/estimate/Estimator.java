@@ -16,8 +16,8 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
@@ -93,7 +93,7 @@ public final class Estimator {
 
   public static Estimate estimate(
       Genesis genesis, FleetProfile fleet, CostConstants costs, Plan plan, LookBack lookBack) {
-    var estimator = new Estimator(genesis, fleet, costs, FindExtracts.asItRuns(plan));
+    var estimator = new Estimator(genesis, fleet, costs, NumberFacts.asItRuns(plan));
     estimator.findHistory(lookBack);
     plan.stages()
         .forEach(stage -> stage.strata().forEach(steps -> steps.forEach(estimator::noteDelay)));
