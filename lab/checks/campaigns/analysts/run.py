@@ -157,6 +157,7 @@ class Run:
     def ask(self, like: Program, sought: tuple[str, int, str] | None = None) -> None:
         marks = [mark for mark in [*MARKS, END] if mark <= self.closed]
         start, through = sorted(random.sample(marks, 2)) if random.random() < 0.5 else marks[-2:]
+        start = like.start if NEVER < like.start < through else start
         text = rules.narrowed(like.source + self.late_line(like), *sought) if sought else like.text
         question = Program(f"{like.name}-asked-{self.hour}", like.source, like.lateness, start, text, sought, ended=True, history=[f"{start} to {through}"])
         reply = self.fleet.ask(random.choice(self.fleet.tallies), "POST", f"/v1/ask?start={start}&through={through}", text, timeout=5 if sought else 30)
@@ -166,6 +167,7 @@ class Run:
         if is_done:
             rows = [row_of(line | dict(relation=sought[0]) if sought else line) for line in lines if "row" in line]
             question.records["caller"] = Record(dict.fromkeys(rows, NEVER), through, [row for row, times in collections.Counter(rows).items() if times > 1])
+            question.deployed = like if like.start == start else None
             self.programs.append(question)
         elif reply.status not in (0, 200, 429, 503) and "expired_through" not in reply.json:
             self.problems.append(f"{question.name} for {sought} was refused: {reply}")

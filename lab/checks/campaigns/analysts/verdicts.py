@@ -29,6 +29,7 @@ class Program:
     text: str = ""  # as it is deployed
     sought: tuple[str, int, str] | None = None  # the only output, column and value that a question asks for
     ended: bool = False
+    deployed: "Program | None" = None  # one with the same rules and start as this question
     may_lack: bool = False
     history: list[str] = field(default_factory=list)
     records: dict[str, Record] = field(default_factory=dict)
@@ -57,4 +58,6 @@ def faults_of(program: Program, final: Callable, count: Counter) -> Iterator[tup
             twice=record.twice,
             before_its_close=record.early,
         )
+        if (like := program.deployed) and len(like.history) == 1 and like.records["subscriber"].through >= END:
+            faults["beyond_the_deployed"] = seen.keys() - like.records["subscriber"].seen.keys()
         yield from ((who, kind, sorted(wrong)) for kind, wrong in faults.items() if wrong)
