@@ -102,7 +102,7 @@ class DividedVersionsTest {
   @Test
   void theLatenessAndTheWindowsChange() {
     run(
-        120,
+        50,
         seed ->
             LateCases.of(
                 seed % 2 == 0

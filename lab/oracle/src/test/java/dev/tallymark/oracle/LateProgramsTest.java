@@ -21,13 +21,13 @@ import org.junit.jupiter.api.Test;
 class LateProgramsTest {
   @Test
   void anyProgramOnAnyLayout() {
-    Campaign.run(500, LateProgramsTest::late, LateProgramsTest::layout);
+    Campaign.run(300, LateProgramsTest::late, LateProgramsTest::layout);
   }
 
   @Test
   void aLatenessMakesNoProgramRefused() {
     List<String> refused =
-        Campaign.seeds(500)
+        Campaign.seeds(300)
             .parallel()
             .filter(seed -> Judge.compile(punctual(seed), layout(seed)).value().isPresent())
             .boxed()

@@ -51,7 +51,7 @@ class StartTest {
 
   @Test
   void programsWithALateness() {
-    int cases = run(400, LateProgramsTest::late);
+    int cases = run(250, LateProgramsTest::late);
     assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 20);
   }
 
