@@ -147,7 +147,7 @@ final class Run {
       }
       throw new Mistake(
           line,
-          "this fact is late, so its depot would refuse it: %s has closed %s %s"
+          "this fact is late, so its depot would refuse it: %s has closed %s %s. To have it kept, declare the stream `late` in the schema"
               .formatted(
                   fact.owner(),
                   fact.relation().name(),

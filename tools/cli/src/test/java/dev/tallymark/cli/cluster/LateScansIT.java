@@ -3,6 +3,9 @@ package dev.tallymark.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.cli.InProcess;
+import dev.tallymark.client.DepotClient;
+import dev.tallymark.client.Patience;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +48,7 @@ class LateScansIT {
       assertThat(parcels(tally, "since", 40)).isEmpty();
       checkWhy(tally);
       checkIngest(cluster, temp);
+      checkClient(depot);
     }
   }
 
@@ -88,6 +92,15 @@ class LateScansIT {
     Files.writeString(rows, scan("a", 39, "out") + scan("b", 30, "out"));
     assertThat(InProcess.run("ingest", "scan", rows, "--cluster", cluster.dir()).exits(5))
         .contains("rows.ndjson:2: kept, but too late to count");
+  }
+
+  private static void checkClient(Node depot) throws Exception {
+    var client = new DepotClient(List.of(URI.create(depot.url())), depot.token(), Patience.DEFAULT);
+    List<String> rows = List.of(scan("c", 39, "out").strip(), scan("d", 30, "out").strip());
+    assertThat(client.offer("scan", rows, DepotClient.Late.DROP))
+        .allMatch(DepotClient.Fate.Rejected.class::isInstance);
+    assertThat(client.offer("scan", rows, DepotClient.Late.KEEP))
+        .containsExactly(new DepotClient.Fate.KeptLate(), new DepotClient.Fate.TooLate());
   }
 
   private static JsonNode why(Node tally, String parcel) throws Exception {
