@@ -46,6 +46,12 @@ final class RunQueue {
 
   private static final long UNHURRIED_MILLIS_A_TURN = 6;
 
+  /**
+   * Long programs get this many times as long as the twin has spent on other things since their
+   * last turn, by turns that are up to this many times the usual length.
+   */
+  private static final long STRETCH = 4;
+
   private static final int QUICK_WORK_PER_SLOW = 12;
   private static final long WORK_AN_AUTHOR = 8_000;
 
@@ -88,6 +94,7 @@ final class RunQueue {
   private final Round slow = new Round();
   private boolean isSlowNext;
   private boolean hadWorkLeft;
+  private long lastTurnEndedAt;
   private volatile long turnEndsAt;
 
   RunQueue(LongFunction<String> authorOf) {
@@ -195,6 +202,7 @@ final class RunQueue {
       new Turn(mayRun, slice, isBrief).run(errands);
     }
     hadWorkLeft = !isEmpty() && entries.keySet().longStream().anyMatch(mayRun);
+    lastTurnEndedAt = steadyMillis.getAsLong();
     return hadWorkLeft;
   }
 
@@ -242,10 +250,12 @@ final class RunQueue {
       while (first.size() < wanted && handOut() instanceof Stint stint) {
         first.add(stint);
       }
-      isHurried |= first.size() == 1 && errands.isEmpty();
-      long share = isHurried ? QUICK_WORK_A_TURN : UNHURRIED_WORK_A_TURN;
-      turnEndsAt =
-          steadyMillis.getAsLong() + (isHurried ? QUICK_MILLIS_A_TURN : UNHURRIED_MILLIS_A_TURN);
+      long now = steadyMillis.getAsLong();
+      long owed = isHurried || isBrief || !hadWorkLeft ? 0 : STRETCH * (now - lastTurnEndedAt);
+      long turns = Math.clamp(owed / UNHURRIED_MILLIS_A_TURN, 1, STRETCH);
+      isHurried |= first.size() == 1 && errands.isEmpty() && turns == 1;
+      long share = isHurried ? QUICK_WORK_A_TURN : turns * UNHURRIED_WORK_A_TURN;
+      turnEndsAt = now + (isHurried ? QUICK_MILLIS_A_TURN : turns * UNHURRIED_MILLIS_A_TURN);
       endSoonIfBrief();
       workers.run(
           first.size() + errands.size(),

@@ -21,6 +21,7 @@ import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.key.KeyProbe;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -160,6 +161,26 @@ class ArrangementTest {
       if (i % 100 == 0) {
         assertThat(rows.flush().files()).hasSizeLessThan(50);
         deleteAllBut(rows.files());
+      }
+    }
+  }
+
+  @Test
+  void smallRunsAreStillMergedWhenTheLargeOnesHaveNoRoom() {
+    InvocationHandler cramped =
+        (_, method, arguments) ->
+            method.getName().equals("room") ? 200_000L : method.invoke(files, arguments);
+    var folder =
+        (FileStore)
+            Proxy.newProxyInstance(
+                FileStore.class.getClassLoader(), new Class<?>[] {FileStore.class}, cramped);
+    var rows =
+        new Arrangement(
+            SCHEMA, SCANS, new ArrangementContext(folder, 1, ArrangementLimits.DEFAULT));
+    for (long i = 0; i < 50_000; i++) {
+      append(rows, "p" + i, "d0", i, 1L);
+      if (i % 100 == 0) {
+        assertThat(rows.flush().files()).hasSizeLessThan(50);
       }
     }
   }

@@ -111,7 +111,7 @@ public final class ClockIndex {
 
   private BlockSource blocksOf(List<? extends Iterator<Entry>> sources, long firstKept) {
     var merged = new MergedEntries(sources);
-    return file -> {
+    return (_, file) -> {
       var entries = new ArrayList<Entry>();
       while (entries.size() < limits.blockEntries() && merged.next() instanceof Entry entry) {
         if (entry.position >= firstKept) {

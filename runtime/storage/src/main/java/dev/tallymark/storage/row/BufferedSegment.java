@@ -39,20 +39,22 @@ public final class BufferedSegment implements Segment {
   private long latest = Long.MIN_VALUE;
   private long textBytes;
 
-  BufferedSegment(long start, List<ColumnKind> kinds, int capacity) {
+  BufferedSegment(long start, List<ColumnKind> kinds) {
     this.start = start;
     this.kinds = kinds;
     words = new long[kinds.size()][0];
     texts = new byte[kinds.size()][0][];
     indexes = Stream.generate(RowsByWord::new).limit(kinds.size()).toArray(RowsByWord[]::new);
-    reserve(capacity);
   }
 
-  /** Adds rows, which must be filled before anything reads them. */
-  void extend(int rows, int mostRows) {
+  /** Adds rows, which must be given room and be filled before anything reads them. */
+  void extend(int rows) {
     size += rows;
+  }
+
+  void makeRoom(int leastRows, int mostRows) {
     if (size > words[0].length) {
-      reserve(Math.min(mostRows, Math.max(size, 2 * words[0].length)));
+      reserve(Math.clamp(Math.max(size, 2 * words[0].length), leastRows, mostRows));
     }
   }
 

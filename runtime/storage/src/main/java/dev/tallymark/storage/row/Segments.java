@@ -91,15 +91,17 @@ public final class Segments {
 
   /** Adds so many rows at consecutive positions, for the caller to fill. */
   public void extend(int count) {
+    boolean isLarge = rows >= limits.bufferRows() && count >= limits.parallelRows();
+    int first = buffer.size() - Integer.signum(rowOf(head));
     for (int left = count; left > 0; ) {
       if (rowOf(head) == 0) {
-        boolean followsFull = head > tail && at(head - 1).size() == limits.segmentRows();
-        buffer.add(new BufferedSegment(head, kinds, followsFull ? limits.segmentRows() : 0));
+
+        buffer.add(new BufferedSegment(head, kinds));
         makeRoomThrough(head);
         ring[slotOf(head)] = buffer.getLast();
       }
       int taken = (int) Math.min(left, endOf(head) - head);
-      buffer.getLast().extend(taken, limits.segmentRows());
+      buffer.getLast().extend(taken);
       head += taken;
       left -= taken;
       if (rowOf(head) == 0) {
@@ -107,6 +109,10 @@ public final class Segments {
       }
     }
     rows += count;
+    int most = limits.segmentRows();
+    Workers cores = buffer.size() - first > 2 ? workers : Workers.ALONE;
+    cores.run(
+        buffer.size() - first, (i, _) -> buffer.get(first + i).makeRoom(isLarge ? most : 0, most));
   }
 
   /** The next row begins a segment. */

@@ -9,22 +9,23 @@ import java.util.function.IntFunction;
 /** Makes the blocks of a file, a few at a time. */
 public interface BlockSource {
   /**
-   * Makes or hands over a few, in order, perhaps on a worker. False once it has handed over all.
+   * Makes up to so many blocks on each worker, and hands over some, in order and perhaps on a
+   * worker. False once it has handed over all.
    */
-  boolean step(Consumer<BlockImage> file);
+  boolean step(int each, Consumer<BlockImage> file);
 
-  /** Each worker makes one block at a time, while one of them first hands over the last ones. */
+  /** One worker hands over the blocks of the last step, while the others begin the next. */
   static BlockSource inParallel(Workers workers, int blocks, IntFunction<BlockImage> maker) {
     return new BlockSource() {
       private List<BlockImage> ready = List.of();
       private int made;
 
       @Override
-      public boolean step(Consumer<BlockImage> file) {
+      public boolean step(int each, Consumer<BlockImage> file) {
         int writers = ready.isEmpty() ? 0 : 1;
         int left = blocks - made;
-        var images =
-            new BlockImage[left <= workers.count() ? left : Math.max(1, workers.count() - writers)];
+        int most = each * workers.count();
+        var images = new BlockImage[left <= most ? left : Math.max(1, most - writers)];
         workers.run(
             writers + images.length,
             (task, _) -> {

@@ -21,6 +21,14 @@ public final class Runs<B> {
   /** A new run does so many times its bytes of the merging that nobody has found time for. */
   private static final int MERGED_PER_ADDED_BYTE = 16;
 
+  /**
+   * For each worker, where the caller waits for many steps anyway. A slow one then idles no other.
+   */
+  private static final int BLOCKS_A_LONG_STEP = 4;
+
+  /** A larger merge may take only a quarter of the disk's room, since several can be under way. */
+  private static final long SMALL_MERGE_BYTES = 256 << 20;
+
   private record Merge<B>(
       List<Run<B>> inputs, long start, long end, BlockSource source, BlockFile output) {}
 
@@ -70,12 +78,12 @@ public final class Runs<B> {
 
   public void add(long start, long end, BlockSource source) {
     try (var output = new BlockFile(folder)) {
-      while (source.step(output::add)) {}
+      while (source.step(BLOCKS_A_LONG_STEP, output::add)) {}
       install(runs.size(), start, end, output.finish());
     }
     long credit = MERGED_PER_ADDED_BYTE * runs.getLast().file().bytes();
     while (credit > 0 && !merges.isEmpty()) {
-      credit -= step();
+      credit -= step(BLOCKS_A_LONG_STEP);
     }
     plan();
   }
@@ -104,7 +112,7 @@ public final class Runs<B> {
     if (merges.isEmpty()) {
       return false;
     }
-    var _ = step();
+    var _ = step(1);
     return true;
   }
 
@@ -115,10 +123,10 @@ public final class Runs<B> {
   }
 
   /** Returns how many bytes it wrote. */
-  private long step() {
+  private long step(int blocksEach) {
     Merge<B> merge = merges.getLast();
     long before = merge.output.bytes();
-    boolean hasMore = merge.source.step(merge.output::add);
+    boolean hasMore = merge.source.step(blocksEach, merge.output::add);
     long written = merge.output.bytes() - before;
     if (!hasMore) {
       int first = indexOf(merge.inputs.getFirst());
@@ -146,9 +154,11 @@ public final class Runs<B> {
     }
     int first = runs.size();
     long newerBytes = 0;
+    long most = Math.max(folder.room() / 4, Math.min(folder.room() / 2, SMALL_MERGE_BYTES));
     for (int i = runs.size() - 2; i >= firstFree && !isSettled(runs.get(i)); i--) {
       newerBytes += runs.get(i + 1).file().bytes();
-      first = newerBytes >= format.mergeRatio() * runs.get(i).file().bytes() ? i : first;
+      long own = runs.get(i).file().bytes();
+      first = newerBytes >= format.mergeRatio() * own && newerBytes + own <= most ? i : first;
     }
     if (first < runs.size()) {
       var _ = begin(runs.subList(first, runs.size()));
