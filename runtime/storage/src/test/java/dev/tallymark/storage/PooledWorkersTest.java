@@ -17,7 +17,7 @@ class PooledWorkersTest {
   private static final int COUNT = 8;
 
   @AutoClose private final ExecutorService pool = Executors.newFixedThreadPool(COUNT - 1);
-  private final Workers workers = new PooledWorkers(pool, COUNT, System::nanoTime);
+  private final Workers workers = new PooledWorkers(pool, COUNT);
 
   @Test
   void eachTaskRunsOnceAndHasItsWorkersScratchToItself() {

@@ -59,10 +59,7 @@ public final class CoreCosts {
     for (String cores : counts) {
       int count = Integer.parseInt(cores);
       try (var pool = new ForkJoinPool(Math.max(1, count - 1))) {
-        new CoreCosts(
-                northgate,
-                Long.parseLong(arguments[3]) / 24,
-                new PooledWorkers(pool, count, System::nanoTime))
+        new CoreCosts(northgate, Long.parseLong(arguments[3]) / 24, new PooledWorkers(pool, count))
             .play(sources, start);
       }
     }

@@ -33,9 +33,7 @@ final class WorkerPools {
 
   private Workers create(Lane lane) {
     return new PooledWorkers(
-        new ForkJoinPool(cores - 1, pool -> threadOf(pool, lane), null, true),
-        cores,
-        System::nanoTime);
+        new ForkJoinPool(cores - 1, pool -> threadOf(pool, lane), null, true), cores);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // See ThreadPriorities.
