@@ -100,6 +100,23 @@ public final class Cut {
     return new Cut(roster, earlier, through.clone());
   }
 
+  /** The part of this cut in which no depot is ahead of the slowest. */
+  public Cut levelled() {
+    if (isLevel()) {
+      return this;
+    }
+    long[][] rows = new long[streams()][];
+    for (int stream = 0; stream < rows.length; stream++) {
+      if (stream > 0 && slowest[stream] == slowest[stream - 1]) {
+        rows[stream] = rows[stream - 1];
+      } else {
+        rows[stream] = new long[roster.size()];
+        Arrays.fill(rows[stream], slowest[stream]);
+      }
+    }
+    return new Cut(roster, Math.min(horizon, Arrays.stream(slowest).max().orElseThrow()), rows);
+  }
+
   public Roster roster() {
     return roster;
   }
@@ -185,6 +202,9 @@ public final class Cut {
     }
     Roster both = roster.and(other.roster);
     for (int stream = 0; stream < streams(); stream++) {
+      if (slowest[stream] < other.slowest[stream]) {
+        return false;
+      }
       // Mostly every depot is past all those of the other cut, or none has closed the stream.
       if (slowest[stream] >= other.furthest[stream]
           || (isAsBefore(stream) && other.isAsBefore(stream))) {
@@ -205,6 +225,9 @@ public final class Cut {
     }
     if (roster.equals(other.roster) && horizon <= other.horizon && other.includes(this)) {
       return this;
+    }
+    if (roster.equals(other.roster) && other.horizon <= horizon && includes(other)) {
+      return other;
     }
     Roster both = roster.and(other.roster);
     Cut left = on(both);
@@ -228,6 +251,10 @@ public final class Cut {
         ? this
         : new Cut(
             roster, other.streams(), horizon, (s, d) -> s < streams() ? through[s][d] : Time.NEVER);
+  }
+
+  private boolean isLevel() {
+    return Arrays.equals(slowest, furthest);
   }
 
   private boolean isAsBefore(int stream) {
@@ -319,8 +346,10 @@ public final class Cut {
     return this == other
         || (other instanceof Cut cut
             && horizon == cut.horizon
+            && Arrays.equals(slowest, cut.slowest)
+            && Arrays.equals(furthest, cut.furthest)
             && roster.equals(cut.roster)
-            && Arrays.deepEquals(through, cut.through));
+            && (isLevel() || Arrays.deepEquals(through, cut.through)));
   }
 
   @Override
@@ -329,7 +358,12 @@ public final class Cut {
       // The cuts of programs that backfill differ at a few depots, and mostly not at the slowest.
       int sum = 1;
       for (int stream = 0; stream < streams(); stream++) {
-        sum = isAsBefore(stream) ? sum : 31 * sum + Arrays.hashCode(through[stream]);
+        if (!isAsBefore(stream)) {
+          boolean isLevel = slowest[stream] == furthest[stream];
+          sum =
+              31 * sum
+                  + (isLevel ? Long.hashCode(slowest[stream]) : Arrays.hashCode(through[stream]));
+        }
       }
       hash = sum;
     }

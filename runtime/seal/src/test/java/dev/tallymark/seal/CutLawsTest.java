@@ -63,6 +63,16 @@ class CutLawsTest {
     assertThat(Need.read(in)).isEqualTo(need);
   }
 
+  @Property(seed = "1")
+  void levellingClaimsNothingNewAndKeepsWhatEveryDepotHasClosed(@ForAll("cuts") Cut cut) {
+    Cut level = cut.levelled();
+    assertThat(cut.includes(level)).isTrue();
+    for (int stream = 0; stream < STREAMS; stream++) {
+      assertThat(List.of(level.through(stream), level.furthest(stream)))
+          .containsOnly(cut.through(stream));
+    }
+  }
+
   @Test
   void aDepotThatACutHasNotHeardOfIsAsFarAsTheSlowest() {
     Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);

@@ -6,7 +6,7 @@ package dev.tallymark.tally.twin;
  */
 final class CutSchedule {
   private static final long LEAST_REST_MILLIS = 2;
-  private static final int DEPOTS_PER_REST_MILLI = 64;
+  private static final int PLACES_PER_REST_MILLI = 64;
 
   /** A cut is followed by a rest of so many times its cost. */
   private static final int ROUTINE_REST = 12;
@@ -45,14 +45,15 @@ final class CutSchedule {
     return Math.max(madeAt + LEAST_REST_MILLIS, isUrgent ? urgentCuts.due(true) : routineDue);
   }
 
-  void made(long began, long now, int depots) {
+  /** {@code places} counts the depots, and the programs that have cuts of their own. */
+  void made(long began, long now, int places) {
     // The clock has whole milliseconds, so the first may be next to nothing.
     long cost = Math.max(0, now - began - 1);
     if (isUrgent) {
       urgentCuts.done(now, Math.min(URGENT_REST * cost, LONGEST_REST_MILLIS));
     }
     routineDue =
-        now + Math.min(depots / DEPOTS_PER_REST_MILLI + ROUTINE_REST * cost, LONGEST_REST_MILLIS);
+        now + Math.min(places / PLACES_PER_REST_MILLI + ROUTINE_REST * cost, LONGEST_REST_MILLIS);
     madeAt = now;
     isOwed = false;
     isUrgent = false;

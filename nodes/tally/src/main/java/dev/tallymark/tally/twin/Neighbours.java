@@ -9,6 +9,7 @@ import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Neighbours {
 
-  /** Is told when some stage here may be given a further cut. */
-  interface Listener {
-    /** {@code isLast} if a shard has finished a close of every depot. */
-    void moved(boolean isLast);
+  /** What a statement has brought, in rising order of how soon it needs a cut. */
+  enum News {
+    NONE,
+    /** Only programs that work through history have moved. */
+    HISTORY,
+    LIVE,
+    /** The shard has finished a close of every depot. */
+    WHOLE_CLOSE
   }
 
   /** {@code unnamed} are the programs that run here, and of which it says nothing. */
@@ -59,7 +64,7 @@ final class Neighbours {
     }
   }
 
-  void sealed(TwinName twin, In in, Listener listener) {
+  News sealed(TwinName twin, In in) {
     Heard last = heard.get(twin);
     Finished statement =
         Finished.read(in, founders, last == null ? Finished.NOTHING : last.statement);
@@ -71,13 +76,19 @@ final class Neighbours {
     Mostly<StageCuts> before = byShard.get(twin.shard());
     learn(twin.shard(), now);
     Mostly<StageCuts> after = byShard.get(twin.shard());
-    // Mostly the shard's other twin has said the same already.
-    if (before
-        .combine(after, (then, since) -> then.agreesThrough(lastFeeder, since))
-        .values()
-        .contains(false)) {
-      listener.moved(!Present.of(before.values()).equals(Present.of(after.values())));
+    Present present = Present.of(after.values());
+    if (!present.equals(Present.of(before.values()))) {
+      return News.WHOLE_CLOSE;
     }
+    return Collections.max(
+        before.combine(after, (then, since) -> newsOf(then, since, present)).values());
+  }
+
+  private News newsOf(StageCuts before, StageCuts after, Present present) {
+    if (before.agreesThrough(lastFeeder, after)) {
+      return News.NONE; // mostly the shard's other twin has said the same already
+    }
+    return present.isFarAheadOf(after) ? News.HISTORY : News.LIVE;
   }
 
   /** The cuts under which each stage has been given all its tuples. */
@@ -121,7 +132,14 @@ final class Neighbours {
   }
 
   private StageCuts newer(StageCuts known, StageCuts stated) {
-    return StageCuts.of(lastFeeder, stage -> newer(known.at(stage), stated.at(stage)));
+    StageCuts newest = StageCuts.of(lastFeeder, stage -> newer(known.at(stage), stated.at(stage)));
+    // Otherwise programs that have once been apart would never share their cuts again.
+    for (StageCuts same : List.of(stated, known)) {
+      if (same.last() == lastFeeder && newest.agreesThrough(lastFeeder, same)) {
+        return same;
+      }
+    }
+    return newest;
   }
 
   /** One twin's cut stands for its shard until a twin has one that is ahead somewhere (I3). */
@@ -132,15 +150,24 @@ final class Neighbours {
     return stated;
   }
 
-  private StageCuts meet(Cut depots, List<StageCuts> shards) {
-    var cuts = new ArrayList<>(List.of(depots));
-    for (int feeder = 1; feeder <= lastFeeder && cuts.size() == feeder; feeder++) {
-      int stage = feeder;
-      List<Cut> finished =
-          shards.stream().flatMap(one -> Stream.ofNullable(one.at(stage))).toList();
-      if (finished.size() == shards.size()) {
-        cuts.add(finished.stream().reduce(cuts.getLast(), Cut::meet));
+  /** Null if some shard has finished no cut of that stage. */
+  private static @Nullable Cut meet(Cut given, int stage, List<StageCuts> shards) {
+    Cut least = given;
+    for (StageCuts shard : shards) {
+      if (!(shard.at(stage) instanceof Cut finished)) {
+        return null;
       }
+      least = least.meet(finished);
+    }
+    return least;
+  }
+
+  private StageCuts meet(Cut depots, List<StageCuts> shards) {
+    var cuts = new ArrayList<Cut>();
+    for (Cut cut = depots;
+        cut != null;
+        cut = cuts.size() > lastFeeder ? null : meet(cut, cuts.size(), shards)) {
+      cuts.add(cut);
     }
     return StageCuts.of(cuts.size(), stage -> cuts.get(stage - 1));
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Order;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,12 @@ final class ProgramCuts {
   private static final int HISTORY_REST = 40;
 
   private static final long LONGEST_REST_MILLIS = 1_000;
+
+  /** With fewer, cuts are cheap however they differ. */
+  private static final int FEWEST_DEPOTS_LEVELLED = 32;
+
+  /** A cut that is further behind than this, at every depot, is one of a backfill. */
+  private static final long LIVE_MILLIS = 60_000;
 
   private final DepotSource.Context context;
   private final Collection<DepotSource> sources;
@@ -88,10 +96,37 @@ final class ProgramCuts {
                 made,
                 ofRows.of(depots, depots.names().stream().map(rows::coverage).toList(), lost));
       }
-      cuts = context.switchedOff().raise(made);
+      made = context.switchedOff().raise(made);
+      cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made);
       old = false;
     }
     return cuts;
+  }
+
+  /**
+   * A backfill keeps the depots nearly level anyway. Cuts that are quite level are few, and take no
+   * time for each depot to compare, meet, state or save.
+   */
+  private static Mostly<Cut> withLevelHistory(Mostly<Cut> exact) {
+    var equal = new HashMap<Cut, Cut>();
+    Mostly<Cut> level =
+        exact.map(
+            cut ->
+                isHistory(cut, exact.usual())
+                    ? equal.computeIfAbsent(cut.levelled(), made -> made)
+                    : cut);
+    return Mostly.listing(level.usual(), level.listed(), level.cursor());
+  }
+
+  /**
+   * It ceases to be as soon as any depot has caught up, so a silent one holds no other back (I5).
+   */
+  private static boolean isHistory(Cut cut, Cut live) {
+    return IntStream.range(0, cut.streams())
+        .allMatch(
+            stream ->
+                cut.through(stream) == cut.furthest(stream)
+                    || Saturating.add(cut.furthest(stream), LIVE_MILLIS) < live.through(stream));
   }
 
   private Mostly<Cut> withStoreReaders(Mostly<Cut> ofOrdered) {

@@ -573,10 +573,11 @@ public final class Twin {
   private void makeCuts() {
     long start = now();
     frontier.remarks().suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
-    evaluations.sealed(neighbours.inputs(frontier.cuts().current()));
+    var inputs = neighbours.inputs(frontier.cuts().current());
+    evaluations.sealed(inputs);
     notary.retry();
     frontier.cuts().took(now() - start);
-    cutSchedule.made(start, now(), frontier.roster().size());
+    cutSchedule.made(start, now(), frontier.roster().size() + inputs.listed().size());
   }
 
   /** Only a program at rest can be saved, so one that is stuck goes on for a checkpoint (I6). */
@@ -929,7 +930,12 @@ public final class Twin {
 
     @Override
     public void sealed(int sender, String node, In statement) {
-      neighbours.sealed(new TwinName(sender, node), statement, Twin.this::moved);
+      switch (neighbours.sealed(new TwinName(sender, node), statement)) {
+        case NONE -> {}
+        case HISTORY -> frontier.cuts().moved(true);
+        case LIVE -> Twin.this.moved(false);
+        case WHOLE_CLOSE -> Twin.this.moved(true);
+      }
     }
 
     @Override
