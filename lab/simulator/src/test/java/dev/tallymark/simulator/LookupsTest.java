@@ -145,6 +145,17 @@ class LookupsTest {
   }
 
   @Test
+  void aRowFromBeforeTheStartIsNoAnswerThoughLaterOnesRestOnIt() {
+    List.of(1_000L, 2_000L, 6_000L).forEach(at -> scan("P", "d000", at));
+    fleet.closeAll(9_000, ALL);
+    String once =
+        ".decl o(at: time) .output o o(t) :- scan{parcel: \"P\", at: t}, !{ o(s), t - 700 <= s, s < t }.";
+    assertThat(rows(ask(once, Optional.of(StartPoint.at(5_000)))))
+        .containsExactly(List.of("o", 6_000L));
+    assertThat(fleet.deployablePlans).isZero();
+  }
+
+  @Test
   void aScanThatCameLateStillRefutes() {
     scan("P", "d000", HOUR);
     fleet.closeAll(2 * HOUR, ALL);

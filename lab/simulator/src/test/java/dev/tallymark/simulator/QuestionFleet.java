@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.QuestionPlan;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookup.LookupPlan;
 import dev.tallymark.analyzer.lookup.LookupPlanner;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -16,6 +17,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
@@ -47,6 +49,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -62,6 +65,9 @@ final class QuestionFleet implements Caller {
 
   /** How many plans have been made for questions that were no lookups. */
   int deployablePlans;
+
+  /** If not, every question is deployed. */
+  boolean allowsLookups = true;
 
   private final int shards;
   private final LookupPlanner lookupPlanner = new LookupPlanner();
@@ -242,6 +248,17 @@ final class QuestionFleet implements Caller {
   @Override
   public LookupPlanner lookupPlanner() {
     return lookupPlanner;
+  }
+
+  @Override
+  public Optional<LookupPlan> planLookup(
+      Source source,
+      Program program,
+      Object settings,
+      BiFunction<Program, Layout, Result<QuestionPlan>> planner) {
+    return allowsLookups
+        ? Caller.super.planLookup(source, program, settings, planner)
+        : Optional.empty();
   }
 
   Schema schema() {

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookup.FactSelector;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.language.Language;
@@ -17,6 +18,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.Fact;
@@ -24,6 +26,8 @@ import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.Ask;
 import dev.tallymark.tally.question.QuestionFailed;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -102,6 +106,7 @@ class RandomLookupsTest {
       }
       watchTheWire();
       boolean atStreams = random.nextBoolean();
+      boolean accepted = false;
       // The later ones differ only in a constant, and so are not planned again.
       for (String parcel : List.of("a", "b", "a")) {
         asked = atStreams ? withNarrowStreams(parcel) : withNarrowOutputs(parcel);
@@ -113,8 +118,12 @@ class RandomLookupsTest {
                 .isInstanceOf(QuestionFailed.class);
           } else {
             check();
+            accepted = true;
           }
         }
+      }
+      if (accepted) {
+        checkOtherTimesAndTables();
       }
     }
 
@@ -173,6 +182,42 @@ class RandomLookupsTest {
                   Event.facts(events),
                   ask.through(),
                   horizon));
+    }
+
+    /** With any start and end, and across a new table, it must agree with the deployed question. */
+    private void checkOtherTimesAndTables() {
+      fleet.world.network().setWeather(Weather.CALM);
+      for (var table : subject.statics().entrySet()) {
+        if (random.nextInt(4) == 0) {
+          List<byte[]> fewer = table.getValue().stream().skip(1).map(Values::encode).toList();
+          var next =
+              new NewTable(
+                  StaticTable.Rows.of(table.getKey(), fewer),
+                  OptionalLong.empty(),
+                  "admin",
+                  0,
+                  false);
+          fleet.<ReplaceOutcome>await(
+              (node, done) -> node.tally().replacements().replace(node.catalog(), next, done));
+        }
+      }
+      subject.history().stream().skip(played).forEach(fleet::play);
+      Ask whole = fleet.start(asked, Optional.of(startPoint), OptionalLong.empty());
+      var _ = fleet.finish(whole);
+      long last = subject.facts().stream().mapToLong(Fact::clock).max().orElse(0);
+      for (int i = 0; i < 3; i++) {
+        var start = new StartPoint(random.nextLong(-1, last + 1), startPoint.since());
+        long end = start.start() + 1 + random.nextLong(last + 2);
+        OptionalLong through = end <= whole.through() ? OptionalLong.of(end) : OptionalLong.empty();
+        fleet.allowsLookups = false;
+        Set<List<Object>> expected = fleet.finish(fleet.start(asked, Optional.of(start), through));
+        fleet.allowsLookups = true;
+        assertThat(fleet.finish(fleet.start(asked, Optional.of(start), through)))
+            .as("from %s through %s", start, through)
+            .isEqualTo(expected);
+        counts.merge("answers after a start", expected.size(), Integer::sum);
+      }
+      counts.merge("new tables", fleet.catalog.fleet().revisions().tables().size(), Integer::sum);
     }
 
     private void causeAFault() {

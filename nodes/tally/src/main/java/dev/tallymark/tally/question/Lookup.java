@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.lookup.BoundedEngine;
 import dev.tallymark.node.lookup.LinkedValue;
@@ -157,11 +158,13 @@ public record Lookup(
    */
   private List<Row> rowsOf(Derived last, Cut cut, Fleet fleet) {
     var rows = new ArrayList<Row>();
+    // The rules may derive rows from before the start, on their way to later ones.
+    var owed = new Tenure(1, plan.covered().start(), end());
     var identities = new HashSet<List<Object>>();
     for (Sent sent : last.tuples()) {
       Tuple tuple = sent.tuple();
       int output = ((Send.Answer) plan.plan().stages().getLast().sends().get(sent.send())).output();
-      if (tuple.stamp() <= end()
+      if (owed.includes(tuple.stamp())
           && cut.covers(tuple.need())
           && identities.add(List.of(output, ByteBuffer.wrap(tuple.values())))) {
         rows.add(
