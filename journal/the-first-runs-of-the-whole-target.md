@@ -26,3 +26,9 @@ Measured from outside, the tally nodes were at 78% to 81% of their CPU while `mi
 - **It would not have fitted.** A node had 17.6 GiB of files at 28%, of which 4.0 were the critical lane's. The 44 `downstream` programs kept 5.8 GB over the four shards, and did 45% of the engines' work.
 - **The hub and the depots were no limit.** The hub's owner used about one core.
 - **The wait of `missing` is mostly an artefact of sharing machines.** The slowest depot committed a close 46 ms after it was due, at the median, since 63 processes fill their 8 cores for the first 20 ms of each second. The hub, alone on its machine, took 8.
+
+## The question for a second run
+
+Cuts of backfills are now few and cheap, batches are larger, the second copy of the scans is small, and the store can use each machine's second volume. None of that can be tried at this size on one machine.
+**Do all programs now become live, and if so, what are their waits, calm and at the peak, and how long does a killed node need?**
+The fleet stays the same. Twice the depot machines would shorten the wait of `missing`, but that question needs no history.
