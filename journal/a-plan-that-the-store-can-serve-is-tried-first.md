@@ -25,7 +25,20 @@ On 600 real depots, the programs that stayed behind were those with extracts or 
 
 This weakens I1: the first such program sends more than its results. The reply to the deploy lists it, and `local_work=depots` forbids it. Privacy and `offsite` are checked as for any plan.
 
-**A state that few facts read is searched in the store,** where the lane already keeps a stream ten times as large for ever. Its programs then share one copy of the changes. Elsewhere each keeps its own, since compaction keeps only what holds (I8).
+**A state that few facts read is searched in the store,** where the lane already keeps a stream of over twice the size for ever. Its programs then share one copy of the changes. Elsewhere each keeps its own, since compaction keeps only what holds (I8).
+
+**So is a recursion within one parcel that begins at a constant,** as `downstream` does at a depot. In the first run at the full size, its 44 programs did 45% of the engines' work, and kept 5.8 GB when the backfill was 28% done.
+It is now recomputed by parcel, as `reached` is, so a program that starts now evaluates nothing of the history. A sift passes only the rows of parcels that have met the constant.
+The price is a stream that is kept for ever where a window would have done, and more work for a live row.
+
+| `downstream` from the hub, with 48 h between legs (`SharingCosts`, `300000 58 start`, one run each on a busy machine) | kept in an engine | recomputed |
+| --- | ---: | ---: |
+| history, ns a fact | 418 | 5 |
+| live, ns a fact | 381 | 887 |
+| live, `reached` in the same runs, whose plan is the same in both | 2,357 | 4,751 |
+| state, KiB | 2,508 | 221, all of it a bounded cache |
+
+For ordinary depots the live cost rose from about 16 ns to about 90, in those same unequal conditions.
 
 ## What the shards pay
 

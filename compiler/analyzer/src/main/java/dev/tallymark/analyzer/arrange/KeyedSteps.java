@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.arrange;
 
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -13,6 +14,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The steps of a {@link Compaction.Recomputed}, taken out of their stage to be run key by key.
@@ -29,9 +32,14 @@ import java.util.stream.IntStream;
  * @param own those steps as a stage of their own. It receives the arranged table, forgets nothing,
  *     and sends the tables that the rest of the stage uses.
  * @param leastRows a key with fewer rows sends nothing
+ * @param seed a key sends nothing until one of its rows has this constant
  * @param onlyAnswers whether each tuple that it sends leads to answers by itself, and to no more
  */
-public record KeyedSteps(Stage own, List<String> tables, long leastRows, boolean onlyAnswers) {
+public record KeyedSteps(
+    Stage own, List<String> tables, long leastRows, Optional<Seed> seed, boolean onlyAnswers) {
+  /** The column is one of the arranged table. */
+  public record Seed(int column, Term.Symbol constant) {}
+
   /** The rest of the stage is handed a tuple twice only after a restart. */
   private static final int RECENT_ROWS = 16;
 
@@ -66,7 +74,49 @@ public record KeyedSteps(Stage own, List<String> tables, long leastRows, boolean
         new Stage(ownTables, strata, List.copyOf(sends), false),
         tables,
         used.stream().mapToLong(table -> leastRows.getOrDefault(table, 1L)).min().orElse(1),
+        seed(source, strata.stream().flatMap(List::stream).toList(), used),
         leadOnlyToAnswers(used, others, stage));
+  }
+
+  /** Every row has the constants of the arrangement's guards, so those are of no use. */
+  private static Optional<Seed> seed(Table source, List<Step> steps, Set<String> used) {
+    ArrangementSpec spec = source.arranged().orElseThrow();
+    return steps.stream()
+        .flatMap(step -> seedsOf(step, source))
+        .distinct()
+        .filter(
+            seed ->
+                spec.guards().stream()
+                    .noneMatch(guard -> guard.column() == spec.columns().get(seed.column())))
+        .filter(seed -> Collections.disjoint(used, derivedWithout(seed, source, steps)))
+        .findFirst();
+  }
+
+  private static Stream<Seed> seedsOf(Step step, Table source) {
+    var seeds = new ArrayList<Seed>();
+    for (Atom atom : Steps.atoms(step)) {
+      for (int column = 0; column < atom.arguments().size(); column++) {
+        if (atom.relation().equals(source.relation().name())
+            && atom.arguments().get(column) instanceof Term.Symbol constant) {
+          seeds.add(new Seed(column, constant));
+        }
+      }
+    }
+    return seeds.stream();
+  }
+
+  private static Set<String> derivedWithout(Seed seed, Table source, List<Step> steps) {
+    var derived = new HashSet<>(Set.of(source.relation().name()));
+    for (int known = 0; known < derived.size(); ) {
+      known = derived.size();
+      for (Step step : steps) {
+        if (derived.containsAll(Steps.inputs(step))
+            && seedsOf(step, source).noneMatch(seed::equals)) {
+          derived.add(step.head().relation());
+        }
+      }
+    }
+    return derived;
   }
 
   /** The rest of the stage, which receives what these steps send. */

@@ -201,7 +201,11 @@ public final class Placement {
       List<Stage> stages = build(copies, division, specs, true);
       int before = excluded.size();
       for (Arranged one : arranged) {
-        if (stages.stream().skip(1).anyMatch(stage -> keepsForEver(one.table(), stage))) {
+        if (stages.stream()
+            .skip(1)
+            .anyMatch(
+                stage ->
+                    keepsForEver(one.table(), stage) && !sparesARecursionItsPast(one, stage))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
           if (plain.stream()
                   .anyMatch(
@@ -234,6 +238,21 @@ public final class Placement {
                     !stage.compacted().contains(step.head().relation())
                         && (step instanceof Step.Decide
                             || Collections.disjoint(Steps.inputs(step), stage.compacted())));
+  }
+
+  /** Such a recursion keeps nothing, and looks only at the keys that have rows after its start. */
+  private boolean sparesARecursionItsPast(Arranged one, Stage stage) {
+    return localWork == LocalWork.ALL_ON_SHARDS
+        && stage.strata().stream()
+            .flatMap(List::stream)
+            .anyMatch(
+                step ->
+                    step.head().relation().equals(one.selection())
+                        && Steps.inputs(step).contains(one.selection()))
+        && ArrangedReads.of(names.schema(), stage).stream()
+            .filter(read -> read.relation().equals(one.table()))
+            .flatMap(read -> read.keyed().stream())
+            .anyMatch(steps -> steps.onlyAnswers() && steps.seed().isPresent());
   }
 
   private boolean keepsForEver(String arranged, Stage stage) {

@@ -367,6 +367,29 @@ public final class Variants {
           reached(p, a, c) :- reached(p, a, b), reached(p, b, c).
           out(cat(p, cat(a, b)), #) :- reached(p, a, b).""");
 
+  /** Recursions within one parcel that begin at a constant. The last has two beginnings. */
+  public static final List<String> SEEDED =
+      List.of(
+          """
+          .decl leg(p: symbol, e: symbol, t: time)
+          leg(p, e, t) :- move{parcel: p, depot: "d000", next: e, at: t}.
+          leg(p, e, u) :- leg(p, d, t), move{parcel: p, depot: d, next: e, at: u}, t < u, u <= t + 3 * #.
+          out(e, bucket(t, 4)) :- leg(_, e, t).""",
+          """
+          .decl chain(p: symbol, l: time)
+          chain(p, t) :- scan{parcel: p, depot: "d001", at: t}.
+          chain(p, u) :- chain(p, t), scan{parcel: p, at: u}, t < u, u <= t + #.
+          out(p, l) :- chain(p, l).""",
+          """
+          .decl chain(p: symbol, f: time, l: time)
+          chain(p, t, t) :- scan{parcel: p, depot: "d000", at: t}.
+          chain(p, f, u) :- chain(p, f, t), scan{parcel: p, at: u}, t < u, u <= f + #.
+          .decl other(p: symbol, f: time, l: time)
+          other(p, t, t) :- scan{parcel: p, depot: "d001", at: t}.
+          other(p, f, u) :- other(p, f, t), scan{parcel: p, at: u}, t < u, u <= f + 2.
+          out(p, 100 * f + l) :- chain(p, f, l).
+          out(p, 100 * f + l) :- other(p, f, l).""");
+
   /** States whose deletes read them. Their numbers are hours: see {@link #inHours}. */
   public static final List<String> LATEST_VALUES =
       List.of(

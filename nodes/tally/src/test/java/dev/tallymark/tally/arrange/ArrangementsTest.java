@@ -143,11 +143,26 @@ class ArrangementsTest {
 
   @Test
   void totalsOfAnyMembersAndOfWholeFacts() {
+    allOnShards(Variants.TOTALS, 150);
+  }
+
+  @Test
+  void recursionsThatBeginAtAConstant() {
+    for (String shape : Variants.SEEDED) {
+      var source = new Source("p", Variants.member(shape, 6, new SplittableRandom(0)));
+      var layout = new Layout.Fleet(2, LocalWork.ALL_ON_SHARDS);
+      assertThat(PlanText.of(Compiler.compile(SCHEMA, source, layout).orElseThrow()))
+          .contains("recompute ");
+    }
+    allOnShards(Variants.SEEDED, 60);
+  }
+
+  private static void allOnShards(List<String> shapes, int trials) {
     for (long seed = FIRST_SEED;
-        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 150);
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", trials);
         seed++) {
       var random = new SplittableRandom(seed);
-      List<String> programs = written(Variants.TOTALS, random);
+      List<String> programs = written(shapes, random);
       Case drawn =
           Variants.withPrivateTwins(RandomCases.lengthyAround(String.join("\n", programs), seed));
       Case subject = programs.getFirst().contains("start_of") ? Variants.inHours(drawn) : drawn;

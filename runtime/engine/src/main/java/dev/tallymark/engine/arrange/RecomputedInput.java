@@ -49,7 +49,7 @@ final class RecomputedInput extends ArrangedInput {
   private @Nullable RecentKeys recentKeys;
   private boolean hasMetNewRows;
 
-  /** Discards the rows whose keys have too few. */
+  /** Discards the rows whose keys have too few, or no seed. */
   private @Nullable Sieve sieve;
 
   private long oldThrough;
@@ -91,13 +91,29 @@ final class RecomputedInput extends ArrangedInput {
     awaitsOldRows = oldThrough != Time.NEVER;
     hasMetNewRows = false;
     sieve =
-        new Sieve(rows(), List.of(steps.leastRows() > 1 ? List.of(enoughRows()) : List.of()), true);
+        new Sieve(
+            rows(),
+            List.of(
+                steps.leastRows() > 1
+                    ? List.of(enoughRows())
+                    : steps.seed().stream().map(this::followsSeed).toList()),
+            true);
     if (awaitsOldRows) {
       recentKeys = RecentKeys.join(Stream.of(rows()), oldThrough).orElse(null);
     }
     position = rows().tail();
     queued = position;
     queueNewRows();
+  }
+
+  private BatchOperator followsSeed(KeyedSteps.Seed seed) {
+    var isSeed =
+        new Filter(
+            Operator.EQUAL,
+            new BatchExpression.PartnerColumn(rows(), table().arrangedColumn(seed.column())),
+            table().compile(seed.constant(), List.of()));
+    return new BatchOperator.KeyLookup(
+        false, rows(), rows(), List.of(isSeed), BatchOperator.KeyLookup.Walk.ONLY_BACK, List.of());
   }
 
   /** A row outlasts those that it derives something with, so none of them is a window earlier. */

@@ -44,7 +44,7 @@ public final class LocalWorkChoice {
   private static final long MAX_ADDED_STATE_BYTES = 256 << 20;
 
   /** A stream may be kept for ever where one with so many times its facts is. */
-  private static final int MINOR_STREAM_RATIO = 10;
+  private static final int MINOR_STREAM_RATIO = 2;
 
   private static final long LARGE_STREAM_FACTS = 1_000_000;
 
@@ -160,7 +160,7 @@ public final class LocalWorkChoice {
                 stored.all().map(Kept::spec))
             .distinct()
             .toList();
-    return !further.isEmpty()
+    return (!further.isEmpty() || selections.size() < anyway.size())
         && further.stream()
             .allMatch(
                 sent ->
@@ -207,8 +207,9 @@ public final class LocalWorkChoice {
   }
 
   /**
-   * The changes of a state lie in the store for ever, where each program would keep only what
-   * holds. One copy for all is worth that, unless the store would grow much faster for it.
+   * The changes of a state, and the links of a recursion, lie in the store for ever, where each
+   * program would keep only what holds. One copy for all is worth that, unless the store would grow
+   * much faster for it.
    */
   private boolean mayBeKeptForEver(Kept table) {
     long facts = fleet.factsStored(table.spec().stream());
