@@ -21,6 +21,7 @@ import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.NumberFacts;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
@@ -45,6 +46,9 @@ final class PlanReports {
   private final Whereabouts whereabouts;
   private final Buckets buckets;
   private final List<Map<String, String>> homes = new ArrayList<>();
+
+  /** Once this is spent, bounds are printed as they are. No wording is worth a refusal. */
+  private final CompileBudget wording = new CompileBudget(CompileBudget.STEPS / 10, () -> {});
 
   PlanReports(Plan plan) {
     this.plan = NumberFacts.asItRuns(plan);
@@ -268,7 +272,10 @@ final class PlanReports {
   }
 
   private String until(List<Wait> waits, Literal.Atom row) {
-    return Waits.essential(waits.stream().map(wait -> buckets.plain(wait, List.of(row))).toList())
+    return Waits.essential(
+            waits.stream()
+                .map(wait -> wording.attempt(() -> buckets.plain(wait, List.of(row))).orElse(wait))
+                .toList())
         .stream()
         .map(Words::sentence)
         .distinct()

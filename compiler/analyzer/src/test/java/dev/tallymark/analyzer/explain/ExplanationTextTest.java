@@ -3,6 +3,10 @@ package dev.tallymark.analyzer.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Source;
 import org.junit.jupiter.api.Test;
 
 class ExplanationTextTest {
@@ -59,6 +63,31 @@ class ExplanationTextTest {
         .asString()
         .contains("reached", "kept for ever");
     assertThat(explain("missing").warnings()).isEmpty();
+  }
+
+  @Test
+  void noProgramIsRefusedForTheWordingOfItsBounds() {
+    var source =
+        new Source(
+            "p",
+            """
+            .decl leg(parcel: symbol, from: symbol, to: symbol, hour: time, took: number)
+            leg(p, g, h, bucket(u, 1h), u - t) :- dispatch{parcel: p, depot: a, next: b, at: t},
+              scan{parcel: p, depot: b, at: u, status: "arrive"}, t < u, u <= t + 36h, region(a, g), region(b, h).
+            .decl slowest(from: symbol, to: symbol, hour: time, minutes: number) .output slowest
+            slowest(a, b, w, m / 1m) :- leg(_, a, b, w, _), m = max k : leg(_, a, b, w, k).""");
+
+    var explained =
+        new CompileBudget()
+            .limit(
+                source,
+                () ->
+                    Compiler.compileAndExplain(
+                        Language.check(Analyzed.SCHEMA, source),
+                        Compiler.SEVERAL_SHARDS,
+                        StartPoint.at(1_806_163_199_999L)));
+
+    assertThat(explained.value()).isPresent();
   }
 
   @Test
