@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.share.FindExtracts;
 import java.util.List;
@@ -32,6 +33,20 @@ class ArrangedReadsTest {
     assertThat(lookups(candidates)).extracting(Lookup::negated).containsExactly(true);
     assertThat(reads.getLast().triggers()).as("a witness starts no derivation").isEmpty();
     assertThat(reads.getLast().windowMillis()).isEqualTo(DAY - 1);
+  }
+
+  @Test
+  void aWitnessThatIsJoinedWithATableIsTestedAsAPairAndNotAsAMember() {
+    List<ArrangedRead> reads =
+        reads(
+            Plans.plan(
+                OUT
+                    + "out(p, t) :- scan{parcel: p, route: r, at: t}, !{ scan{parcel: p, depot: e, at: u}, route_stop(r, e), t < u, u <= t + 1h }.",
+                new Layout.Fleet(4, LocalWork.ON_SHARDS)));
+
+    assertThat(lookups(reads.getFirst()))
+        .singleElement()
+        .matches(one -> one.negated() && one.listed().isEmpty() && one.pairs().size() == 1);
   }
 
   @Test
