@@ -29,7 +29,28 @@ We first made the costs countable, since counts do not depend on a machine's loa
 | Hold cohorts back, to ride with the rows | A lone program would wait minutes for somebody else's backfill. |
 
 ## Figures
-FIGURES
+All are single runs, with blinding and TLS. Those on one machine shared eight cores with other work, so trust their counts most.
+
+**One depot with 10.8 million facts:** `bin/tallymark bench --seed 7 --depots 1 --rate 60 --analysts 500 --depots-named 600 --sample 2000 --up=--tls --up=--tally-heap=3g --up=--depot-heap=1g`.
+
+| build | µs a fact at the hub | passes, both lanes | arrangements | spooled at most | the hub's peak |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before this work | 7.58 | not counted | 30 made | not counted | 1,341 MiB |
+| crowds and BoringSSL, with plans that leave depots less work | 3.96 | 2.6 | 8 ordered | 123 MiB | 799 MiB |
+| and the smaller spool, flags as filters, and skipping other streams' entries | 2.46 | 2.2 | | 15 MiB | 529 MiB |
+
+That is three times the floor. The rows differ in several changes each, and in the machine's load, which alone moved the same code by a third. By itself, by the profiles:
+the cipher went from 2.3 µs a fact (computed from 66 bytes) to 0.02, and Bloom filters were about 0.5 µs, which the last run still paid.
+
+**3,011 programs on three or four small depots.** With gaps alone to end a burst, a twin made 63 arrangements and the hub read its log 13 times. With `DeployBurst` it ordered 9, and the hub read its log 2.1 times.
+
+**The full fleet** (600 depots, 2 billion facts), before the last row's changes: each normal twin ordered 7 arrangements and replaced none. All eight ordered the scans within 1.2 s of each other. The hub used one or two of its eight cores, and the twins were the limit.
+
+**What it costs.** A program that needs a long pass starts up to 5 s later, and one in a crowd up to 3 minutes later, even if it needs no history.
+Nothing here looks at the benchmark's shapes, but we measured no other set of programs.
+
+**Memory.** An ordinary owner with 3,011 programs and TLS took 134 to 162 MiB two minutes after the burst, where the target is 128. Without TLS it took 119 to 129.
+Of 134, the heap is 42 (18 alive), RocksDB and other native memory 30, the written pages of the class cache 28, and compiled code 16.
 
 ## What failed
 - **Reading history by scans that bypass RocksDB's cache** (`alternatives/read-history-by-uncached-scans.patch`) was to save 8 MiB. RocksDB's part of a pass rose by about a third, probably since each seek read the index again.

@@ -19,7 +19,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ final class SegmentFilters {
   private static final long REST_MILLIS = 4;
   private static final long WORK_A_FACT = 3;
 
+  /** After a pass for a whole stream, its next readers probably find their rows at the twins. */
+  private static final long NEEDLESS_MILLIS = 3_600_000;
+
   /** It stops building after so many filters in a row that would have spared the reader nothing. */
   private static final int MOST_USELESS_FILTERS = 4;
 
@@ -67,6 +72,9 @@ final class SegmentFilters {
   private long requestedTo;
   private List<Guard.Alternative> requestedFor = List.of();
   private int uselessFilters;
+
+  /** By stream. */
+  private final Map<Integer, Long> needlessUntil = new HashMap<>();
 
   private long busyUntil = Long.MIN_VALUE;
   private @Nullable Builder builder;
@@ -111,14 +119,11 @@ final class SegmentFilters {
     private Search(List<Guard.Alternative> wanted) {
       this.wanted = wanted;
       readUntil = wanted.stream().allMatch(SegmentFilters.this::isFiltered) ? 0 : Long.MAX_VALUE;
-      if (readUntil > 0 && requestedFor.stream().allMatch(this::readsAllOf)) {
-        requestedTo = 0; // The next such readers will probably find their rows at the twins.
+      for (Guard.Alternative one : wanted) {
+        if (one.conditions().isEmpty()) {
+          needlessUntil.put(one.stream(), clock.steadyMillis() + NEEDLESS_MILLIS);
+        }
       }
-    }
-
-    private boolean readsAllOf(Guard.Alternative other) {
-      return wanted.stream()
-          .anyMatch(one -> one.stream() == other.stream() && one.conditions().isEmpty());
     }
 
     /**
@@ -186,6 +191,11 @@ final class SegmentFilters {
     if (clock.steadyMillis() < busyUntil) {
       building.by(busyUntil);
       return;
+    }
+    long now = clock.steadyMillis();
+    if (requestedFor.stream()
+        .anyMatch(one -> now < needlessUntil.getOrDefault(one.stream(), now))) {
+      requestedTo = 0;
     }
     requestedFrom = Math.max(requestedFrom, log.start());
     if (builder != null && builder.from < log.start()) {

@@ -113,6 +113,16 @@ class SegmentFiltersTest {
   }
 
   @Test
+  void noneIsBuiltAfterAPassForTheWholeStream() {
+    var _ =
+        filters.search(List.of(new Guard(List.of(new Guard.Alternative(0, List.of(), List.of())))));
+
+    buildAll();
+
+    assertThat(log.reads).isZero();
+  }
+
+  @Test
   void nothingIsBuiltWhileTheLaneIsBusy() {
     assertThat(stops(guard(PARCEL, "none"), 0, 10_000)).hasSize(ENTRIES);
     for (int turn = 0; turn < 100; turn++) {
