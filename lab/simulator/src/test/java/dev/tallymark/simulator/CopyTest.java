@@ -134,6 +134,7 @@ class CopyTest {
   @Test
   void aCopyThatIsNewerThanItsNodesCatalogIsFed() {
     var fleet = new ScriptedFleet(2, 2, 1);
+    fleet.deploy("ordered", ScriptedFleet.unarrangedMissing());
     Deployment missing = oneAnswerAndOnePending(fleet);
     fleet.catalog.setCutOff("t1", true);
     fleet.wipeAndStart("t1");

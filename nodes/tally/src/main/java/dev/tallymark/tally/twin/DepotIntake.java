@@ -45,6 +45,9 @@ final class DepotIntake {
   /** A change of pace is a message to every depot that waits. */
   private static final long REVIEW_MILLIS = 20;
 
+  /** A review visits every program that has work. */
+  private static final int PROGRAMS_PER_REVIEW_MILLI = 16;
+
   /** Weighing visits every program. */
   private static final long WEIGH_MILLIS = 100;
 
@@ -142,7 +145,7 @@ final class DepotIntake {
       turn.within(0);
     }
     // A flood of messages would keep the alarm waiting.
-    if (now() > reviewedAt + REVIEW_MILLIS && budgets.needsReview()) {
+    if (now() > reviewedAt + reviewMillis() && budgets.needsReview()) {
       review();
     }
   }
@@ -182,7 +185,7 @@ final class DepotIntake {
   /** To be called at the end of a turn. Says whether a further one could let something in. */
   boolean endTurn() {
     if (budgets.needsReview()) {
-      review.within(REVIEW_MILLIS);
+      review.within(reviewMillis());
     }
     count();
     if (!withoutCredit.isEmpty() && blocked.isEmpty() && hasRoom(maxBacklog)) {
@@ -290,6 +293,10 @@ final class DepotIntake {
     return !budgets.isHeld(program) && !backfills.has(program);
   }
 
+  private long reviewMillis() {
+    return REVIEW_MILLIS + evaluations.awakeCount() / PROGRAMS_PER_REVIEW_MILLI;
+  }
+
   private void review() {
     reviewedAt = now();
     if (budgets.review(
@@ -297,7 +304,7 @@ final class DepotIntake {
       turn.within(0);
     }
     if (budgets.needsReview()) {
-      review.within(REVIEW_MILLIS);
+      review.within(reviewMillis());
     }
   }
 

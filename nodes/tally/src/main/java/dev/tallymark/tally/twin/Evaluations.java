@@ -468,10 +468,8 @@ final class Evaluations {
    * Without those that strain, which must not take the credit of the others. Memory bounds them.
    */
   long backlog() {
-    return awake
-        .all()
-        .filter(program -> !strains(program))
-        .flatMap(program -> get(program).stream())
+    return backlogged.stream()
+        .filter(one -> !one.leash().strains())
         .mapToLong(Evaluation::backlog)
         .sum();
   }
