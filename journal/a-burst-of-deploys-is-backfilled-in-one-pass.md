@@ -14,6 +14,6 @@ But one stream that finished first ended the skipping for all, and so did one sc
 
 - **Holding new rows back** until the history is in would make streamed answers wait for a silent depot.
 - **Sifting the new rows again** after each step is quadratic when a small depot is live throughout.
-- **Chosen:** a row far beyond the backfill's limit is *early*, and its key goes into one Bloom filter. Old rows that come later with such a key are listed, and only those are sifted (`ArrivalOrder`).
+- **Chosen:** a row far beyond the backfill's limit is *early*, and its key goes into one Bloom filter. Old rows that come later with such a key are listed, and only those are sifted (`ArrivalOrder`, since [replaced](a-twin-pays-for-cache-misses-so-operators-count-them.md)).
 
 A program that joins a live arrangement with one that is still being backfilled does sift all the latter's history.
