@@ -55,7 +55,7 @@ Each was switched off alone, with all variants running at once on a busy machine
 | a list of symbols uses the segments' index, as a constant does | `region_failed_rounds`\* | 350 | 174 |
 | | `region_late_deliveries`\* | 165 | 154 |
 | a join looks only back from a new row, and its verdicts last | three self-joins\*, live | 4,840 | 4,568 |
-| | the same from the beginning | @BACK0@ | @BACK1@ |
+| | their backfill from the beginning; only one of them gained | 1,276 | 996 |
 
 | appending, ns a row on one core | before | after |
 | --- | ---: | ---: |
@@ -73,6 +73,8 @@ These mend what only a large fleet shows. We found them by reading and by its pr
 - Key watches, the zeroing of segments and most writing of files moved from the twin's thread to the workers.
 
 **Costs elsewhere.** `NextRows` takes 4 bytes of heap for a row. A large batch can keep a close waiting for a tenth of a second, and a stretched turn of long programs for 24 ms.
+
+On the practice set a further broad program now costs 344 ns a fact at the median, against 1,106 before these changes and the planner's, and a target of 100. That is 40 programs with 400,000 facts a day.
 
 ## Cores
 
@@ -93,6 +95,7 @@ The phases themselves used only 3.8 to 5.2 cores. We lost the backfill figures o
 | loading ahead for every search of an engine | no gain: the sift has just touched those lines. It stays only for candidates that have waited, where we did not measure it apart |
 | a cache of partners' words for each worker | joins gained nothing, and `handled_too_often` went from about 1,400 to 2,046 |
 | writing files 2 MiB at a time, for larger pages | 10% worse on a small table and 10% better on a large one, with half as much again on the writing thread |
+| sifting ahead during the programs' turn, and not in a phase before it | ten broad backfills on eight cores took 2.9 s of phases, against 1.9, though other commits lie between those runs. The turn probably ends before the helpers have begun |
 | [workers that stay awake](alternatives/workers-that-stay-awake.patch) between phases | live work took 1,833 ms, against 1,668. Its gain for a backfill is among the lost figures, so try it again |
 
 We did not build forward links by scanning when they are wanted: the programs are at some forty ages at once, which together cover most of the history.

@@ -39,7 +39,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -71,8 +70,8 @@ public final class Arrangements {
   private static final long SPARE_PART = 4;
 
   private static final int ROWS_A_TASK = 2_048;
-  private static final int ROWS_AHEAD_A_WORKER = 65_536;
-
+  private static final int ROWS_AHEAD_A_WORKER = 32_768;
+  private static final long SIFT_AHEAD_MILLIS = 6;
   private static final long FULL_PATIENCE_MILLIS = 20_000;
 
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
@@ -256,11 +255,8 @@ public final class Arrangements {
     }
   }
 
-  /**
-   * Tasks that sift the next rows of a few programs, each of which can use only one core. They take
-   * the number of their worker, and may run beside the programs.
-   */
-  public List<IntConsumer> siftsAhead(List<Long> programs, BooleanSupplier mustStop) {
+  /** Has all workers sift the next rows of a few programs, each of which can use only one core. */
+  public void siftAhead(List<Long> programs) {
     long mostRows = (long) ROWS_AHEAD_A_WORKER * workers().count() / programs.size();
     var offers = new ArrayList<SiftAhead>();
     for (long program : programs) {
@@ -268,12 +264,11 @@ public final class Arrangements {
           .getOrDefault(program, List.of())
           .forEach(reader -> reader.input.offerNextRows(mostRows, offers::add));
     }
-    if (workers().tasksFor(offers.stream().mapToInt(SiftAhead::rows).sum(), ROWS_A_TASK) <= 1) {
-      return List.of();
+    if (workers().tasksFor(offers.stream().mapToInt(SiftAhead::rows).sum(), ROWS_A_TASK) > 1) {
+      long end = host.clock().steadyMillis() + SIFT_AHEAD_MILLIS;
+      BooleanSupplier mustStop = () -> host.clock().steadyMillis() >= end;
+      workers().run(offers.size(), (i, worker) -> offers.get(i).run(batchOf(worker), mustStop));
     }
-    return offers.stream()
-        .<IntConsumer>map(offer -> worker -> offer.run(batchOf(worker), mustStop))
-        .toList();
   }
 
   private void pollReaders() {

@@ -46,7 +46,6 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -381,11 +380,10 @@ final class Evaluations {
   boolean work(boolean crowded, LongPredicate backedUp) {
     LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
     boolean isBrief = arePassingOnAClose();
-    List<IntConsumer> errands =
-        !isBrief && awake.leavesWorkersIdle()
-            ? arrangements.siftsAhead(awake.all().toList(), awake::isTurnOver)
-            : List.of();
-    boolean more = awake.turn(mayRun, this::slice, isBrief, errands);
+    if (!isBrief && awake.leavesWorkersIdle()) {
+      awake.help(() -> arrangements.siftAhead(awake.all().toList()));
+    }
+    boolean more = awake.turn(mayRun, this::slice, isBrief);
     for (List<Slice> given : slices) {
       given.forEach(this::afterSlice);
       given.clear();

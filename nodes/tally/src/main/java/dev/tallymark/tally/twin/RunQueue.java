@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -179,6 +178,13 @@ final class RunQueue {
             .allMatch(one -> one.round != quick || isBusy.test(one.program));
   }
 
+  /** Does some work on the programs' behalf, whose time does not stretch their next turn. */
+  void help(Runnable work) {
+    long start = steadyMillis.getAsLong();
+    work.run();
+    lastTurnEndedAt += steadyMillis.getAsLong() - start;
+  }
+
   boolean isCatchingUp(long program) {
     return entries.get(program) instanceof Entry entry && entry.round == catchingUp;
   }
@@ -189,17 +195,13 @@ final class RunQueue {
 
   /** Says whether any that may run is still here. Both functions are called on the workers. */
   boolean turn(LongPredicate mayRun, Slice slice) {
-    return turn(mayRun, slice, false, List.of());
+    return turn(mayRun, slice, false);
   }
 
-  /**
-   * A turn that {@code isBrief} ends as soon as it can once no quick program has work.
-   *
-   * @param errands for the workers that get no program. Each must end soon after the turn does.
-   */
-  boolean turn(LongPredicate mayRun, Slice slice, boolean isBrief, List<IntConsumer> errands) {
+  /** A turn that {@code isBrief} ends as soon as it can once no quick program has work. */
+  boolean turn(LongPredicate mayRun, Slice slice, boolean isBrief) {
     if (!isEmpty()) {
-      new Turn(mayRun, slice, isBrief).run(errands);
+      new Turn(mayRun, slice, isBrief).run();
     }
     hadWorkLeft = !isEmpty() && entries.keySet().longStream().anyMatch(mayRun);
     lastTurnEndedAt = steadyMillis.getAsLong();
@@ -242,7 +244,7 @@ final class RunQueue {
       this.slice = slice;
     }
 
-    void run(List<IntConsumer> errands) {
+    void run() {
       boolean isHurried = hasQuick();
       int wanted =
           Math.min(workers.count(), workers.tasksFor(size(), hadWorkLeft ? 1 : PROGRAMS_A_WORKER));
@@ -253,19 +255,11 @@ final class RunQueue {
       long now = steadyMillis.getAsLong();
       long owed = isHurried || isBrief || !hadWorkLeft ? 0 : STRETCH * (now - lastTurnEndedAt);
       long turns = Math.clamp(owed / UNHURRIED_MILLIS_A_TURN, 1, STRETCH);
-      isHurried |= first.size() == 1 && errands.isEmpty() && turns == 1;
+      isHurried |= first.size() == 1 && turns == 1;
       long share = isHurried ? QUICK_WORK_A_TURN : turns * UNHURRIED_WORK_A_TURN;
       turnEndsAt = now + (isHurried ? QUICK_MILLIS_A_TURN : turns * UNHURRIED_MILLIS_A_TURN);
       endSoonIfBrief();
-      workers.run(
-          first.size() + errands.size(),
-          (task, worker) -> {
-            if (task < first.size()) {
-              work(first.get(task), share, worker);
-            } else {
-              errands.get(task - first.size()).accept(worker);
-            }
-          });
+      workers.run(first.size(), (task, worker) -> work(first.get(task), share, worker));
       for (Entry entry : setAside) {
         entry.isOut = false;
         if (entry.isRemoved) {

@@ -310,9 +310,9 @@ final class TriggerCursor {
     skipped.ifPresent(from -> ranges.add(new Range(range.start, range.end, from, range.listed)));
   }
 
-  /** Offers its next rows: thrice as many as it has got through since it was last asked. */
+  /** Offers its next rows: a few more than it has got through since it was last asked. */
   void offerNextRows(long mostRows, Consumer<SiftAhead> helpers) {
-    long wanted = Math.min(mostRows, 3 * rowsSinceHelp);
+    long wanted = Math.min(mostRows, rowsSinceHelp + rowsSinceHelp / 4);
     rowsSinceHelp = 0;
     if (order != null || !(filter.sieveAt(position).denseFamily() instanceof FamilySift family)) {
       return;
