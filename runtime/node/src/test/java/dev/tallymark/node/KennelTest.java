@@ -19,6 +19,12 @@ class KennelTest {
   private final Kennel kennel = new Kennel(new Quotas(1, 1, 50), 200 * MIB);
 
   @Test
+  void theQuotaCountsTwiceBeyondEightGibibytesOfHeap() {
+    assertThat(new Kennel(Quotas.DEFAULT, 8L << 30).freeBytes() >> 20).isEqualTo(3_276);
+    assertThat(new Kennel(Quotas.DEFAULT, 16L << 30).freeBytes() >> 20).isEqualTo(9_830);
+  }
+
+  @Test
   void theLargestIsStoppedWhenAllTogetherAreTooLarge() {
     Leash large = honest(50);
     Leash small = honest(30);

@@ -33,6 +33,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -557,7 +558,8 @@ final class Evaluations {
       }
       start(program, own);
     }
-    var restored = List.copyOf(running.values());
+    List<Evaluation> restored =
+        all().stream().sorted(Comparator.comparingLong(one -> -one.savedBytes())).toList();
     List<List<Engine>> engines =
         arrangements.workers().map(restored, 1, (one, _) -> one.readSaved());
     for (int i = 0; i < restored.size(); i++) {

@@ -41,6 +41,9 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** Programs that began together must not all be woken by the same closes. */
   private static final int STEP_LENGTHS = 1_024;
 
+  /** No window counts as longer, since a restart sifts again all that a program slept through. */
+  private static final long LONGEST_COUNTED_MILLIS = 24 * 3_600_000;
+
   /** In place of the number of a stream. */
   private static final int TICKS = -1;
 
@@ -246,6 +249,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
             ? Saturating.subtract(settledThrough(), rows.segmentAt(rows.tail()).latest())
             : 0;
     long window = Math.max(windowMillis, Math.min(kept, LONGEST_BORROWED_MILLIS));
+    window = Math.min(window, LONGEST_COUNTED_MILLIS);
     long step = Math.max(1, (long) (window * stepPart) / RELEASES_PER_WINDOW);
     addStep(due, stream, step);
     addStep(due, delayStream, step);

@@ -32,4 +32,15 @@ class JoinedKeysTest {
 
     assertThat(rig.answers.size()).isEqualTo(parcels);
   }
+
+  /** A restart looks at every row since the cut that the program last settled. */
+  @Test
+  void aProgramThatKeepsRowsForEverIsStillWokenWithinTheHour() {
+    String unbounded = SCANS_OF_FLAGGED_PARCELS.replace(", t < u, u <= t + 7d", "");
+    var rig = new ArrangedRig(unbounded, LocalWork.AT_DEPOTS, ArrangementLimits.DEFAULT);
+    rig.advance(ArrangedRig.closedThrough(1));
+
+    assertThat(rig.engine.awaits(ArrangedRig.closedThrough(60_000))).isFalse();
+    assertThat(rig.engine.awaits(ArrangedRig.closedThrough(3_600_000))).isTrue();
+  }
 }
