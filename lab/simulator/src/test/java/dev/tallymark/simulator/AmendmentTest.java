@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.Amendment;
@@ -142,6 +143,21 @@ class AmendmentTest {
         .filteredOn(Reply.Amend.class::isInstance)
         .map(reply -> Amendment.decode(((Reply.Amend) reply).change()).joining().newestProgram())
         .containsExactly(large.catalog.fleet().version());
+  }
+
+  @Test
+  void inALargeFleetOnlyOwnersFetchAProgramThatATwinHasOrdered() {
+    var large = ScriptedFleet.withRealCatalog(100, 1);
+    large.propose(new Change.AddProgram("running", SEEN.formatted("arrive"), 0, true));
+    Catalog catalog = large.catalogOf("t0");
+    for (String name : List.of("after_a_calm", "next")) {
+      var change = new Change.AddProgram(name, SEEN.formatted("depart"), 0, true);
+      large.tally("t0").call(_ -> catalog.propose(change, _ -> {}));
+      large.world.run(600);
+    }
+
+    assertThat(large.catalogOf("d007-a").current().programs()).containsKey("next");
+    assertThat(large.catalogOf("d007-b").current().programs()).doesNotContainKey("next");
   }
 
   @Test
