@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Order;
@@ -62,6 +63,7 @@ final class OrderedRows {
     List<ArrangementSpec> tables =
         cluster.fleets().tailMap(calmVersion).values().stream()
             .flatMap(fleet -> fleet.programs().values().stream())
+            .flatMap(Deployment::runs)
             .distinct()
             .flatMap(program -> Planned.of(program, cluster.genesis()).plan().stages().stream())
             .flatMap(stage -> stage.tables().stream())
