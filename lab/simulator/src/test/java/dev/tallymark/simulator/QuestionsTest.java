@@ -171,6 +171,15 @@ class QuestionsTest {
     Deployment missing = deploy("missing");
     scan("P", "d000", HOUR, "arrive");
     scan("P", "d002", 5 * HOUR, "delivered");
+    Runnable reply =
+        fleet
+            .world
+            .network()
+            .lose(it -> it.topic() == Topic.LOOKUP && it.from().startsWith("d002"));
+    fleet.world.after(2_000, reply);
+    assertThat(why(missing, "P").verdict()).isEqualTo(Verdict.REFUTED);
+
+    fleet.allowsLookups = false;
     List<Predicate<String>> senders =
         List.of(from -> from.startsWith("d002"), from -> from.startsWith("t"));
     for (Predicate<String> slow : senders) {
