@@ -31,7 +31,7 @@ A tenth of the scans are up to 6 hours late. The figures are CPU-seconds for the
 | 5.0 million | 57.5 + 64.9 | 71.3 + 72.2 | 1.17 |
 
 The floor is near 1: the same rows, and one more search for a tenth of them. At this size, closes and the JVM's compiler are much of both sides, so the ratio at full size may be higher. We did not measure that.
-The split was not measured against the unsplit union. Planning one with a lateness takes two to seven times the steps.
+The split was not measured against the unsplit union. Planning a program with a lateness takes two to seven times the steps.
 
 ## What still costs more
 

@@ -48,7 +48,7 @@ final class ProgramModel {
   private record Model(List<Fact> facts, long horizon, Set<Row> rows) {}
 
   /** What only a negation, an aggregate, a state or a tick has. */
-  private static final Pattern WAITS = Pattern.compile("![^=]|@|: *\\{|tick");
+  private static final Pattern WAITS = Pattern.compile("![^=]|@|: *\\{| : \\w+[({]|tick");
 
   private final Cluster cluster;
   private final ProgramVersion version;
