@@ -255,3 +255,26 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Versions of the catalog share pages, and each page remembers its totals](the-catalog-shares-pages-between-versions.md)
 - [Answers stay on the node's first thread, and a close does each thing once](the-first-thread-keeps-the-answers.md)
 - [The burst of 3,000 programs on the store of files: what limits it now](the-burst-of-3000-programs-on-the-store-of-files.md)
+
+## The whole target, late scans, lookups and modules
+- [A program's backlog waits in the store](a-backlog-waits-in-the-store.md)
+- [A burst of deploys orders each stream once, and reads each log about twice](a-burst-reads-each-log-about-twice.md)
+- [A checkpoint writes only a program's new rows, in files](a-checkpoint-writes-only-new-rows.md)
+- [A close makes a few cuts, and the cuts of backfills are level](a-close-makes-few-cuts.md)
+- [A fact's identity is its place in the log](a-facts-identity-is-its-place-in-the-log.md)
+- [A plan that the store can serve is tried first](a-plan-that-the-store-can-serve-is-tried-first.md)
+- [A program keeps a copy of its modules](a-program-keeps-a-copy-of-its-modules.md)
+- [A question about one parcel goes straight to the depots](a-question-about-one-parcel-goes-straight-to-the-depots.md)
+- [A subscriber that resumes waits for no election](a-resumed-subscriber-waits-for-no-election.md)
+- [A twin pays for cache misses, so the operators are built to have few](a-twin-pays-for-cache-misses-so-operators-count-them.md)
+- [One id stands for all programs that read only stored rows](depots-do-not-hear-of-readers-of-stored-rows.md)
+- [Late facts are a union of two streams, which the planner splits](late-facts-are-a-union-that-the-planner-splits.md)
+- [One sink serves many programs, and none stops another](one-sink-serves-many-programs.md)
+- [A tally node's peers have event loops of their own](peers-sockets-have-their-own-loops.md)
+- [Shards total any members](shards-total-any-members.md)
+- [The complete alert narrows its candidates before it does anything else](the-complete-alert-narrows-first.md)
+- [The first runs of the whole target on the store of files](the-first-runs-of-the-whole-target.md)
+- [The identities of answers are their index](the-identities-of-answers-are-their-index.md)
+- [The mark is synced beside the log, with a copy of the writes](the-mark-is-synced-beside-the-log.md)
+- [TLS is done by BoringSSL](tls-is-done-by-boringssl.md)
+- [A full-size node keeps programs' state on the heap, and may use two disks](what-a-full-size-node-holds.md)

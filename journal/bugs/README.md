@@ -198,3 +198,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A plan that was made again lacked the tables before its start](w28-a-new-plan-lacked-the-tables-before-its-start.md)
 - [What the scripted check found, run by run](what-the-scripted-check-found.md)
 - [Checks from outside found a stalled lane and two leaks in the store of files](checks-from-outside-on-the-store-of-files.md)
+- [A row carries only the columns of the filters that it meets](a-row-kept-the-columns-of-other-rows.md)
+- [The answers of backfills stopped a live program at the disclosure queue](backfills-stopped-a-live-programs-disclosures.md)
