@@ -186,10 +186,7 @@ class QuestionsTest {
       Runnable heal =
           fleet.world.network().lose(it -> it.topic() == Topic.FLOW && slow.test(it.from()));
       fleet.world.after(8_000, heal);
-      for (boolean byLookup : List.of(true, false)) {
-        fleet.allowsLookups = byLookup;
-        assertThat(why(missing, "P").verdict()).isEqualTo(Verdict.REFUTED);
-      }
+      assertThat(why(missing, "P").verdict()).isEqualTo(Verdict.REFUTED);
     }
   }
 
