@@ -26,7 +26,25 @@ One of the 200 now takes an engine at the depots.
 
 ## Measured
 
-With `SharingCosts` on a busy machine, five shapes of counts and sums went from 600–2,100 ns a fact to 54–600.
+`SharingCosts examples/northgate FOLDER:'.*' 40 500000 42 start` ran on 40 of those programs, with `shards` at 016c54a5 and `chosen` after. The figures are nanoseconds of thread CPU for a fact and a program.
+They are from one run each, at the same time on a saturated machine.
+
+| shape | history before | after | live before | after |
+| --- | ---: | ---: | ---: | ---: |
+| `scanned_too_often` | 827 | 4 | 4,951 | 332 |
+| `depot_hourly_scans` | 390 | 6 | 1,152 | 503 |
+| `volume_drop` | 410 | 10 | 1,124 | 641 |
+| `misrouted` | 525 | 187 | 739 | 243 |
+| `night_work` | 406 | 51 | 398 | 50 |
+| `median_slack` | 1 | 0 | 702 | 965 |
+| `lane_transit_times` | 71 | 110 | 1,130 | 1,606 |
+| `route_sliding_load` | 99 | 180 | 3,950 | 4,839 |
+| all 40 together, with the store | 8,244 | 2,927 | 38,594 | 25,972 |
+
+**The aim of 100 ns is missed:** the median went from 685 to 478. Eight shapes read over a tenth worse, and we have not told noise from regression.
+The meter changed between the two builds, and five shapes count up to 8% more answers in the new one. The likely cause is that the old one left out the first live close. Four of them were run again under three layouts of the new build, with equal counts.
+
+At this rate a window of one depot has few rows, so much of the live cost is probably that of each group. We have not profiled that.
 
 ## What is left
 
