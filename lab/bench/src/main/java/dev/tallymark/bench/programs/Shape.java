@@ -62,7 +62,8 @@ public record Shape(
           Pattern.DOTALL | Pattern.MULTILINE);
 
   /** Sets of shapes beside the benchmark's own, written with no sight of the planner. */
-  public static final List<String> SETS = List.of("practice-narrow", "practice-broad");
+  public static final List<String> SETS =
+      List.of("practice-narrow", "practice-broad", "unseen-narrow", "unseen-broad");
 
   /** The shapes of one of the {@link #SETS}, or else the one shape of this name, in any set. */
   static List<Shape> named(String name) {
