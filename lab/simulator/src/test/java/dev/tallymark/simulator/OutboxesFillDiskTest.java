@@ -52,6 +52,33 @@ class OutboxesFillDiskTest {
     assertThat(stops()).isEmpty();
   }
 
+  /** Outboxes are copied as keys. Unlike that of files, their size is not known beforehand. */
+  @Test
+  void aFirstCopyOfLargeOutboxesDoesNotTakeTheLastRoomAndComesOnceThereIsMore() {
+    fleet.tally("t1").crash();
+    scan();
+    assertThat(keyBytesOn("t0")).as("what there is to copy").isGreaterThan(12 << 20);
+
+    fleet.wipeAndStart("t1");
+    fleet.tally("t1").disk().setFreeBytes(3 << 20);
+    long[] most = {0};
+    fleet.tally("t1").disk().observe(_ -> most[0] = Math.max(most[0], keyBytesOn("t1")));
+    fleet.world.run(60_000);
+    assertThat(most[0]).as("what the copies of both shards held").isBetween(1L << 20, 7L << 20);
+    assertThat(fleet.tally("t1").node().isWhole()).isFalse();
+
+    fleet.tally("t1").disk().setFreeBytes(3L << 30);
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t1").node().isWhole()).isTrue();
+    assertThat(stops()).isEmpty();
+  }
+
+  private long keyBytesOn(String node) {
+    return fleet.tally(node).disk().copy().items().values().stream()
+        .mapToLong(value -> value.length)
+        .sum();
+  }
+
   private List<Tally.Stop> stops() {
     var usage = new ArrayList<Tally.Usage>();
     fleet.tally("t0").call(node -> node.usage(relay, usage::add));

@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site that was restored takes nothing until every twin has confirmed its log. */
@@ -236,14 +237,18 @@ class RestoredSiteTest {
     assertThat(health("d000-a")).asString().contains("old copy");
   }
 
-  /** It may have seen more of the log than the others, so only the operator can give it up. */
+  /**
+   * It may have seen more of the log than the others, so only the operator can give it up. The move
+   * cannot end: it lacks its new twin, or the close ahead has run out and the depot is not heard.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"t1", "t2"})
-  void aLostTwinOfAShardThatIsMovingIsAwaitedUntilItIsRemoved(String lost) {
+  @CsvSource({"t1, 21", "t2, 21", "t2, 10"})
+  void aLostTwinOfAShardThatIsMovingIsAwaitedUntilItIsRemoved(String lost, int hour) {
     fleet.catalog.apply(new Change.AddTally("t2"));
     fleet.startTally("t2");
     FakeDisk.Copy backup = closeAheadAndBackUp();
     site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.world.setWallMillis(hour * HOUR);
     fleet.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t2")));
     fleet.tally(lost).crash();
     restore(backup, "d000-a");
@@ -255,6 +260,46 @@ class RestoredSiteTest {
     fleet.settle();
 
     assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+  }
+
+  @Test
+  void aLostTwinThatIsLeavingIsAwaitedUntilTheMoveEnds() {
+    restoreWhileAMoveEnds(true);
+  }
+
+  @Test
+  void anOldBackupDoesNotServeOnceTheMoveHasEnded() {
+    restoreWhileAMoveEnds(false);
+  }
+
+  /** While a close ahead lasts, the catalog knows the log's end, so a move needs no depot. */
+  private void restoreWhileAMoveEnds(boolean isWhole) {
+    fleet.catalog.apply(new Change.AddTally("t2"));
+    fleet.startTally("t2");
+    FakeDisk.Copy old = backUp();
+    fleet.scan("later", "d000", 2 * HOUR, "arrive");
+    FakeDisk.Copy whole = closeAheadAndBackUp();
+    site("d000").forEach(member -> fleet.member(member).crash());
+    fleet.tally("t2").pause();
+    fleet.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t2")));
+    fleet.tally("t1").crash();
+    restore(isWhole ? whole : old, "d000-a");
+    fleet.world.run(5_000);
+    assertThat(health("d000-a")).asString().contains(isWhole ? "[t1, t2]" : "old copy");
+
+    fleet.tally("t2").resume();
+    for (int step = 0; step < 3_000 && twins().contains("t1"); step++) {
+      assertThat(health("d000-a")).isNotInstanceOf(Health.Serving.class);
+      fleet.world.run(10);
+    }
+    assertThat(twins()).containsExactly("t0", "t2");
+    fleet.settle();
+
+    assertThat(health("d000-a")).asString().contains(isWhole ? "Serving" : "old copy");
+  }
+
+  private List<String> twins() {
+    return fleet.catalog.fleet().shards().getFirst();
   }
 
   private void growSchema() {
