@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanRenaming;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.analyzer.share.Outline;
@@ -51,13 +52,14 @@ final class PlanLoader {
     if (plan.isPresent() && stored.orElseThrow().isTrusted()) {
       return runnable(plan.get(), program.outline().get());
     }
-    Planned anew = plannedAgain(plan.stream().mapToInt(old -> old.stages().size() - 1).findAny());
+    Planned anew = plannedAgain(plan);
     // Its twins may still hold answers of the old plan, which must not block their lane.
     return plan.map(old -> anew.knowing(runnable(old, program.outline().get()).outputsBySend()))
         .orElse(anew);
   }
 
-  private Planned plannedAgain(OptionalInt shardStages) {
+  private Planned plannedAgain(Optional<Plan> untrusted) {
+    OptionalInt shardStages = untrusted.stream().mapToInt(old -> old.stages().size() - 1).findAny();
     Result<CompiledProgram> again = compile(program.startPoint());
     if (again.value().isEmpty()) {
       return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty(), shardStages);
@@ -67,7 +69,7 @@ final class PlanLoader {
     return again
         .value()
         .map(CompiledProgram::plan)
-        .filter(this::isStored)
+        .filter(own -> isStored(own) || untrusted.filter(old -> isRenamed(own, old)).isPresent())
         .or(this::storedPlanByLastValues)
         .filter(_ -> !program.lacksEarlierTables())
         .map(
@@ -83,6 +85,10 @@ final class PlanLoader {
         .value()
         .map(CompiledProgram::plan)
         .filter(this::isStored);
+  }
+
+  private boolean isRenamed(StoredPlan own, Plan old) {
+    return PlanRenaming.exists(own.decode(genesis.schema()).orElseThrow(), old);
   }
 
   private boolean isStored(StoredPlan plan) {
