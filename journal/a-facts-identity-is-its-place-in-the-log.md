@@ -31,7 +31,10 @@ We had [rejected places](plans-read-the-store-unless-more-would-leave.md#what-we
 ## A wrong guess
 
 We forgot that a schema grows. Two facts that differ only in an added column are one fact to an older program, and had two places.
-The upload index of a grown stream with a private column now also holds the fingerprints of its founding columns, and the log marks such a repeat. Forbidding the growth would have been simpler, and would have broken a promise.
+The upload index of a grown stream now holds the fingerprints of its founding columns, and the log marks such a repeat. Forbidding the growth would have been simpler, and would have broken a promise.
+
+At first only streams with a private column were indexed so, since no other needs the marks. But a stream can gain its first private column late. Its fingerprints then changed under the index, and a retry was taken for a new fact.
+Now every grown stream pays for a second search of the index. We have not measured that.
 
 ## Costs
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class SchemaGrowthTest {
   private static final long HOUR = ScriptedFleet.HOUR;
   private static final int SCAN = 0;
+  private static final int DISPATCH = 2;
   private static final int DAMAGE = 8;
 
   private static final String GROWN =
@@ -69,6 +70,18 @@ class SchemaGrowthTest {
 
     assertThat(append("d000-a", SCAN, scan("P1", "main"))).isInstanceOf(Depot.Acked.class);
     assertThat(append("d000-a", SCAN, scan("P1", "side"))).isInstanceOf(Depot.Late.class);
+  }
+
+  @Test
+  void aRetryIsTheSameFactAfterItsStreamHasGainedItsFirstPrivateColumn() {
+    String withGate = GROWN.replace("next: symbol,", "next: symbol, gate: number = 0,");
+    List<Object> fact = List.of("P1", "d000", "d001", 5L, 7L);
+    grow(withGate);
+    assertThat(append("d000-a", DISPATCH, fact)).isInstanceOf(Depot.Acked.class);
+    fleet.close(HOUR, "d000");
+    grow(withGate.replace("next: symbol,", "next: symbol, driver: symbol private = \"\","));
+
+    assertThat(append("d000-a", DISPATCH, fact)).isInstanceOf(Depot.Acked.class);
   }
 
   @Test
@@ -249,7 +262,11 @@ class SchemaGrowthTest {
   }
 
   private void grow() {
-    known.learn(next(GROWN));
+    grow(GROWN);
+  }
+
+  private void grow(String text) {
+    known.learn(next(text));
     fleet.catalog.apply(new Change.ExtendSchema(known.changes()));
     fleet.settle();
   }

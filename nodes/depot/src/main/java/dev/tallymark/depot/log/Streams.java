@@ -68,16 +68,13 @@ public final class Streams {
   }
 
   /**
-   * How many leading columns the index fingerprints, or 0 for all. A stream with a private column
-   * is indexed by those that it began with, so that the facts which differ only in added ones are
-   * found together.
+   * How many leading columns the index fingerprints, or 0 for all. They are those that the stream
+   * began with. So no growth of the schema changes a fingerprint, and the facts which differ only
+   * in added columns are found together.
    */
   int printedColumns(int stream) {
     follow();
-    return added.get(stream).isEmpty()
-            || schema.streams().get(stream).indexOf(Column.Role.PRIVATE) < 0
-        ? 0
-        : added.get(stream).first();
+    return added.get(stream).isEmpty() ? 0 : added.get(stream).first();
   }
 
   AddedColumns added(int stream) {
