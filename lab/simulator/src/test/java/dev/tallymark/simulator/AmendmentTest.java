@@ -110,6 +110,24 @@ class AmendmentTest {
   }
 
   @Test
+  void aReaderOfStoredRowsMayComeBeforeTheDepotHearsThatTheLastOneLeft() {
+    Deployment last = fleet.deploy("last", example("missing"));
+    Runnable mend =
+        fleet.world.network().lose(message -> replyIn(message).orElse(null) instanceof Reply.Amend);
+    fleet.catalog.apply(new Change.RemoveProgram(last.origin()));
+    fleet.settle();
+    Deployment next = fleet.deploy("next", example("missing"));
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(30 * HOUR, "d000");
+    assertThat(fleet.events("t0", next, Optional.empty())).isEmpty();
+
+    List<Reply> replies = tapReplies(fleet);
+    mend.run();
+    assertThat(fleet.answers("t0", next)).containsExactly(List.of("lost", "d000", 1L));
+    assertThat(replies).noneMatch(Reply.Open.class::isInstance);
+  }
+
+  @Test
   void aDepotSealsForAReaderOfStoredRowsThatItHasNeverHeardOf() {
     fleet.catalog.setCutOff("d000-a", true);
     Deployment stored = fleet.deploy("stored", example("missing"));

@@ -44,6 +44,10 @@ final class DepotProgress {
     return coverage;
   }
 
+  Coverage lastClaimed() {
+    return claimed;
+  }
+
   void restore(Coverage saved) {
     coverage = saved;
     hasClaim = false;

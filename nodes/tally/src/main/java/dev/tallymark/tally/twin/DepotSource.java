@@ -507,7 +507,7 @@ final class DepotSource implements Inlink.Receiver {
     Subscriptions.Changes since = context.owner.subscriptions().since(order.confirmed());
     return since.added().isEmpty() && since.removed().isEmpty()
         ? claim
-        : claim.forPrograms(context.owner.ordered(), since.added());
+        : claim.forPrograms(context.owner.ordered(), since.added(), progress.lastClaimed());
   }
 
   @Override

@@ -66,11 +66,13 @@ public record DepotClaim(
   }
 
   /**
-   * What it says to a twin that now runs other programs. It says nothing of those {@code added}.
+   * What it says to a twin that now runs other programs. It says nothing of those {@code added}, so
+   * they stay where the flow's {@code last} claim had them. That need not be the log's start:
+   * {@link Order#STORE_READERS} can come back before the depot has confirmed that it left.
    */
-  public DepotClaim forPrograms(ProgramSet running, ProgramSet added) {
+  public DepotClaim forPrograms(ProgramSet running, ProgramSet added, Coverage last) {
     return new DepotClaim(
-        coverage.retain(running).with(added, Reach.START),
+        coverage.retain(running).with(added, Reach.START).advance(added, last),
         length,
         current && added.isEmpty(),
         late,
