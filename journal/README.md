@@ -278,3 +278,4 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The mark is synced beside the log, with a copy of the writes](the-mark-is-synced-beside-the-log.md)
 - [TLS is done by BoringSSL](tls-is-done-by-boringssl.md)
 - [A full-size node keeps programs' state on the heap, and may use two disks](what-a-full-size-node-holds.md)
+- [Cliffs are measured on two sets of programs that were written blind](two-sets-of-programs-written-blind.md)

@@ -48,7 +48,7 @@ The second had 19 depot hosts, and two for the hub. Measured from outside, the m
 | 340 | 221 |
 | 537 | 131 |
 
-[The waits](../docs/performance.md#600-depots-with-little-history) were taken during that backfill, so they are no steady state.
+From a close to its progress, `missing` waited 74 ms at the median and 166 at worst, and narrow programs 299 at the median. Those were taken during that backfill, so they are no steady state.
 
 - **The normal twin's thread took 189 CPU-s in about 230 s, and its workers together 228.** Its samples show bookkeeping: `Twin.makeCuts` had 23% to 29%, which includes waking the programs, and receiving 16% to 25%. `Arrangements.poll` had 12% to 22%, and running programs 10% to 20%. In the first run, `ProgramSet.Cursor.has` alone had 15%, and `Coverage.listing` 13%.
 - **The depots sent 47,000 seals a second.** One for each close on every twin's critical and normal flows would be 4,800. We take the rest to be those of the backfill flows, but did not count them apart. The node's first thread took 142 CPU-s in the same 230 s, mostly outside Java.

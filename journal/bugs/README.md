@@ -200,3 +200,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [Checks from outside found a stalled lane and two leaks in the store of files](checks-from-outside-on-the-store-of-files.md)
 - [A row carries only the columns of the filters that it meets](a-row-kept-the-columns-of-other-rows.md)
 - [The answers of backfills stopped a live program at the disclosure queue](backfills-stopped-a-live-programs-disclosures.md)
+- [A renamed variable suspended a stored program](a-renamed-variable-suspended-a-stored-program.md)
+- [A twin refused a true seal when a reader of stored rows came back](a-twin-refused-a-true-seal-when-a-store-reader-came-back.md)
