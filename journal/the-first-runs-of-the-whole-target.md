@@ -32,3 +32,30 @@ Measured from outside, the tally nodes were at 78% to 81% of their CPU while `mi
 Cuts of backfills are now few and cheap, batches are larger, the second copy of the scans is small, and the store can use each machine's second volume. None of that can be tried at this size on one machine.
 **Do all programs now become live, and if so, what are their waits, calm and at the peak, and how long does a killed node need?**
 The fleet stays the same. Twice the depot machines would shorten the wait of `missing`, but that question needs no history.
+
+## The second run: a few shapes, and then the page cache
+
+It was `bench --seed 2801 --depots 600 --cluster ... --from ... --sample 4000 --patience 1800 --warmup 20 --seconds 420 --peak 5 --peak-after 240`, at 1a24f602.
+
+| seconds | |
+| ---: | --- |
+| about 200 | `missing` is live |
+| 600 | 2,461 programs are behind, most by 17 hours |
+| 685 to 1,000 | the rows have nearly all come, but 3,010 are behind, since shard 0 holds up even those that were live |
+| 1,077; 1,197; 1,377 | 91, 29 and 10 are behind |
+| 1,860 | 7 are behind: six `skipped_step`, and one `throughput`, which stood at 31 hours whenever we looked |
+
+None was refused, and none was suspended at both twins. Until then the tally nodes had used 52,411 CPU-s, which is 13 µs for each fact of a node, half an hour of live work included. The hub had used 510, or 2.7 µs a fact.
+Measured from outside, the busiest tally nodes were at 61% to 81% of their CPU during the backfill, and at 100% of their memory from its middle on.
+
+- **Cuts fell from half of the twin's thread to about a tenth,** and the backfill went from 1.1 hours of history a minute to about 4. Appending then took most of the time, and above all the search for a row's key.
+- **The files fit the disk, but not the page cache.** Shard 0 had 23 GiB of them, and the shards that gather no packings 16. The heap grew to its limit of 16 GiB, although 3 to 8 were in use after a young collection.
+  One node of shard 0 took 3.5 million major faults, and those of shard 3 under 100,000. In one profile of shard 0, 65% of the lane's samples were the first touch of a key's page.
+- **The last programs were few, and each used one core.** `skipped_step` kept 8.1 GB over the four shards, and `losses_by_period` 5.5. `page_once` was live after 1,611 s.
+- **The steady state failed.** Once ten programs a minute were replaced, the normal lane fell behind by 100 s within two minutes, and then gave no progress in the two that followed. Shard 0 was searching keys in files that it could not cache, and the kernel's reclaiming took most of a core there. We did not rule out a second cause.
+  In those four minutes, `missing` waited 127 ms at the median, and 11.4 s at p99. So the lanes are not apart in the page cache.
+- **A restart in the middle of the backfill.** We killed one node of shard 0 at 835 s, and started it with its young generation limited to 2 GiB. It served after 13 s, and was a full copy after 221. It suspended, for itself alone, 159 programs with several stages that it had not yet saved. Its heap still grew to over 14 GiB.
+
+**Wrong guesses.** We expected the disk to run out, and not the memory: a store in mapped files had only been measured with all of them cached. We also expected the hub to be a limit.
+
+**Next,** in this order: keep the heap near what is alive, and see whether a fault reads far more than it needs; keep the critical lane's keys in memory; give `skipped_step`, `losses_by_period` and `throughput` plans that keep no rows; stop gathering packings; make the search for a key cheaper. A machine whose memory is limited to a part of its files can try the first two.
