@@ -52,10 +52,10 @@ Measured from outside, the busiest tally nodes were at 61% to 81% of their CPU d
 - **The files fit the disk, but not the page cache.** Shard 0 had 23 GiB of them, and the shards that gather no packings 16. The heap grew to its limit of 16 GiB, although 3 to 8 were in use after a young collection.
   One node of shard 0 took 3.5 million major faults, and those of shard 3 under 100,000. In one profile of shard 0, 65% of the lane's samples were the first touch of a key's page.
 - **The last programs were few, and each used one core.** `skipped_step` kept 8.1 GB over the four shards, and `losses_by_period` 5.5. `page_once` was live after 1,611 s.
-- **The steady state failed.** Once ten programs a minute were replaced, the normal lane fell behind by 100 s within two minutes, and then gave no progress in the two that followed. Shard 0 was searching keys in files that it could not cache, and the kernel's reclaiming took most of a core there. We did not rule out a second cause.
-  In those four minutes, `missing` waited 127 ms at the median, and 11.4 s at p99. So the lanes are not apart in the page cache.
+- **The steady state failed.** Once ten programs a minute were replaced, the normal lane fell behind by 100 s within two minutes, and then gave no progress in the six that followed. Shard 0 was searching keys in files that it could not cache, and the kernel's reclaiming took most of a core there. There is probably a second cause, and it may be a fault: 2,983 programs stood at one and the same close, while both twins of shard 0 said that they had read no entry of the depots' logs. One of them is the node that we had killed.
+  In those four minutes, `missing` waited 127 ms at the median, and 11.4 s at p99. The lanes are not apart in the page cache. In three more minutes at the peak, with a node of another shard killed, those were 131 ms and 2.0 s. That node served again after 129 s.
 - **A restart in the middle of the backfill.** We killed one node of shard 0 at 835 s, and started it with its young generation limited to 2 GiB. It served after 13 s, and was a full copy after 221. It suspended, for itself alone, 159 programs with several stages that it had not yet saved. Its heap still grew to over 14 GiB.
 
 **Wrong guesses.** We expected the disk to run out, and not the memory: a store in mapped files had only been measured with all of them cached. We also expected the hub to be a limit.
 
-**Next,** in this order: keep the heap near what is alive, and see whether a fault reads far more than it needs; keep the critical lane's keys in memory; give `skipped_step`, `losses_by_period` and `throughput` plans that keep no rows; stop gathering packings; make the search for a key cheaper. A machine whose memory is limited to a part of its files can try the first two.
+**Next,** in this order: find out why progress stood at one close; keep the heap near what is alive, and see whether a fault reads far more than it needs; keep the critical lane's keys in memory; give `skipped_step`, `losses_by_period` and `throughput` plans that keep no rows; stop gathering packings; make the search for a key cheaper. A machine whose memory is limited to a part of its files can try the second and third.
