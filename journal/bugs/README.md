@@ -202,3 +202,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The answers of backfills stopped a live program at the disclosure queue](backfills-stopped-a-live-programs-disclosures.md)
 - [A renamed variable suspended a stored program](a-renamed-variable-suspended-a-stored-program.md)
 - [A twin refused a true seal when a reader of stored rows came back](a-twin-refused-a-true-seal-when-a-store-reader-came-back.md)
+- [A suspended program could keep its heap](a-suspended-program-kept-its-heap.md)

@@ -166,6 +166,11 @@ final class Evaluation implements InputOwner {
     leash.waitsWith(pendingCandidates());
   }
 
+  /** Its memory is about to count as free, though a checkpoint or a cohort may still name it. */
+  void discardEngines() {
+    stages.clear();
+  }
+
   Deployment program() {
     return planned.program();
   }

@@ -700,6 +700,7 @@ final class Evaluations {
     }
     extracts.remove(evaluation.planned());
     arrangements.remove(program);
+    evaluation.discardEngines();
     evaluation.leash().release();
     awake.remove(program);
     changed = true;
