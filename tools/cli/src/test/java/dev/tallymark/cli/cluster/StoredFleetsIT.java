@@ -32,7 +32,9 @@ class StoredFleetsIT {
         "4/all-facts",
         "4/expired-facts",
         "5/all-facts",
-        "5/expired-facts"
+        "5/expired-facts",
+        "6/all-facts",
+        "6/expired-facts"
       })
   void everyFactAnswerCursorAndProgramGoesOn(String name) throws Exception {
     Path dir = unpack(name);
