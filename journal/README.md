@@ -3,6 +3,7 @@
 One entry for each key decision: the problem, the options, what failed and why we chose. Each says which of its
 figures were measured and which options were only reasoned about. An entry describes the code, and its paths, as they were then.
 Models wrote the code and these entries, and the testers and readers that they mention were models too. [Bugs](bugs/README.md) have a list of their own.
+[alternatives/](alternatives) keeps designs that were built and lost, and [one entry](internal-limits-and-missed-targets.md) lists the internal limits.
 
 ## The twenty that matter most
 1. [Needs are symbolic upper bounds, not a matrix of differences](needs-are-symbolic-bounds.md)
@@ -201,8 +202,6 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A version ends behind a fence at the answers](a-version-ends-behind-a-fence.md): why not at the twins, and why stamps alone lose rows.
 - [A later table is a relation of its own](a-later-table-is-a-relation-of-its-own.md): so nothing that plans share needs to know of versions.
 - [Blinded values are replaced by tokens as they leave a depot](blinded-values-are-replaced-as-they-leave.md): the cipher, the planner, flags in arrangements, and the costs.
-
-[alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.
 
 ## One mechanism for each family of faults
 - [A bounded `min` still waits for its bound: the rewrite was withdrawn](a-bounded-min-waits-for-the-fact-that-it-found.md)

@@ -11,7 +11,7 @@ would stay for ever, so the planner left both tables to the engine. A better del
 
 1. *Take the least and greatest value of the static relation.* That helps only one of the two rules, and plans are made without the static rows. Not built.
 2. *Keep witnesses from the oldest pending candidate on.* One lost parcel that is due next year would keep a year of rows for every reader. Not built.
-3. *Rewrite the rule into rounds of fixed waits,* with a last negation for the survivors. We wrote that by hand. The last negation still has no bound,
+3. *Rewrite the rule into rounds of fixed waits,* with a last negation for the survivors. We wrote that out. The last negation still has no bound,
    so nothing was arranged, and witnesses were kept for the longest round as well. With 2 million facts a day, in single runs, it took 1,803 ns a fact
    and 66 MiB against 852 ns and 20 MiB for the deadline, and 1,191 ns and 57 MiB against 867 ns and 20 MiB for the route.
 4. *Sift each row by its own deadline, up to a horizon, and hand the engine the later witnesses of the survivors.*

@@ -34,7 +34,7 @@ For that, a depot's stage took 2,843 ns of CPU a fact without and 3,050 with (be
 Our first version took SHA-256 of every value, and 3,321 ns against 2,396 in its own run, so short values are now padded instead.
 
 `PrivateWireTest` makes the same comparison for whole fleets. The budget of a shared extract grew with a fact's length, so a program near that budget
-could show a private value's length; it now counts public bytes only. The test also found the log's digest in each seal, which [remains](../docs/known-issues.md#privacy).
+could show a private value's length; it now counts public bytes only. The test also found the log's digest in each seal, which [remains](../docs/security.md#private-columns).
 
 **Guesses.** After all that, a program learns only which facts equal its constants. We allow 64 for each program: enough for a watch list, and far from a dictionary.
 We decided against a budget for each author. One that deleting a program refills stops nobody. One that is never refilled would in the end refuse an honest

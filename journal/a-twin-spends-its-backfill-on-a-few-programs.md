@@ -74,5 +74,5 @@ With two shards, ten programs replaced a minute and none suspended, close to pro
 The last is a full-size twin's ordinary rate. It took about a tenth of the twin's thread, and its worst close in 380 s, with the end of an hour among them, took 0.44 s.
 
 The first two runs' checked answers were right. In the third, 59 of 145,292 were not, and all were counts. It ran on the same fleet and in the same hour as the second,
-whose extra traffic the benchmark forgets, as [its page warns](../docs/benchmarks.md#on-separate-machines).
+whose extra traffic the benchmark forgets, as [its page warns](../docs/performance.md#on-separate-machines).
 We infer that this is the cause. A fresh fleet of four depots then ran those counts at five times the traffic across the end of an hour, and all its 132 answers were right, as were all 10,397 of a sped-up run.

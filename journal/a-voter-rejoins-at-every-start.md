@@ -33,4 +33,4 @@ takes only if it is ahead of the log. In a healthy group that entry does nothing
 
 **Do the tests bite?** Of 700 seeds of `FaultsTest`, trusting the disk failed 444, and sending before the sync 678.
 Letting a voter vote in the term that it starts in failed none, nor did dropping the check on delayed proposals: the
-windows are too narrow for chance. `RejoinTest` and `LedgerTest` stage those two by hand.
+windows are too narrow for chance. `RejoinTest` and `LedgerTest` stage those two directly.

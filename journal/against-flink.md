@@ -42,7 +42,7 @@ facts/s; the peak is 20 depots at about 290,000. A cell has every run, oldest fi
 | depots paused: alert p99 | 1,923 | 1,991 | level: both must wait |
 | depots paused: alert p99 past its floor | 45 | 15 | Flink |
 | depots paused: p99 of regions that were not | 60 | 1,986 | Tallymark |
-| the same, Flink tracking closes by hand | 60 | 37 | Flink |
+| the same, Flink with its own tracking of closes | 60 | 37 | Flink |
 | evaluating process paused 2 s: longest alert, ms | 84 | 832 | Tallymark |
 | evaluating process killed: longest alert, ms | 213 | 706 | Tallymark |
 | peak: alert p99, ms | 156, 174 | 228 | Flink is tuned for CPU here |
@@ -75,7 +75,7 @@ Both sides get the same generated traffic, timetable, pauses, definition of the 
   partition and a producer for each depot, two replicas, `acks=all`. A close is a record in the depot's partition, and
   becomes that partition's watermark at once. There is no idleness, which would trade right answers for time.
 
-The job is written by hand, as an expert would: one Kafka record for a whole batch, with the columns that it needs at
+The job is model-written, and tuned: one Kafka record for a whole batch, with the columns that it needs at
 fixed offsets; barcodes packed into a long; a record that serializes itself; object reuse; one `long[]` of heap state
 and one timer for a parcel; counts added up before the shuffle. It is some 600 lines. Our two programs are three rules.
 
@@ -137,4 +137,4 @@ Four of my first settings were unfair to Flink, and each flattered us:
 - **Syncing on one thread.** A follower syncs partitions one after another. With 16 fetchers the alert's p99 fell from
   154 to 44 ms (a busy machine, and less state).
 - **One watermark.** An operator has one, so a region waits for a pause anywhere. But a job can ignore watermarks, pass
-  closes as data and keep each depot's close in keyed state, which is our seal written by hand. That is "Flink by hand".
+  closes as data and keep each depot's close in keyed state, which is our seal written for Flink.

@@ -34,7 +34,7 @@ One depot took 99,000 to 110,000 facts/s (`--depots 1 --speed 1 --rate 3000 --hi
 the hub's 200 million take over half an hour however many loaders there are, hence `--hub-share`.
 
 ## Flink
-The 20 shapes that read only scans and need no self-join are written by hand on its DataStream API, over binary records that need no parsing.
+The 20 shapes that read only scans and need no self-join are model-written on its DataStream API, over binary records that need no parsing.
 Flink could express most of the others; they were not written. Analysts would each submit a job, so that is the comparison. But 100
 jobs read Kafka 100 times, so we also run them as one job with one source, which nobody could add to without a restart.
 Flink's fetches wait 100 ms and its buffers 50, to spend our target for the wait on saving CPU.

@@ -9,7 +9,7 @@ And a run of half an hour has more than a million answers.
 | --- | --- | --- |
 | assertions in the clients, as events come | fails at once | the model is not known until the last fact is; memory grows; cannot be tried on a lie without a broken fleet |
 | afterwards, with our engine in one process | any program | shares the analyzer, so a need that is too small would be too small on both sides |
-| **afterwards, SQL over files** | shares nothing; spills to disk; a lie is one edited line | only programs that have a hand-written query and need |
+| **afterwards, SQL over files** | shares nothing; spills to disk; a lie is one edited line | only programs that have a model-written query and need |
 
 The demo and the other process tests use the engine, since they ask only for equal answers. Each chaos check is a view that must be empty.
 `progress` needs each answer's stamp. For monotone programs that is the least, over all derivations, of the latest clock, and the benchmark's queries
@@ -19,7 +19,7 @@ Faults come in episodes, with recovery between. Independent streams of faults wo
 disks could be a depot's only two. A third of the episodes have two faults, in different parts of the fleet. Deeper overlaps are the simulator's job.
 
 ## Can it fail?
-`CheckerTest` tells 26 lies in a hand-written record, and each is caught by exactly the checks meant for it. To try the recording too, a
+`CheckerTest` tells 26 lies in a model-written record, and each is caught by exactly the checks meant for it. To try the recording too, a
 scratch build skipped an hour of answers on resuming (`stamp > had + 1h` in `Subscriber`). A run of 25 s reported 133 answers behind false `progress`, in five programs.
 Every other check passed, including the comparison of final answers.
 

@@ -17,7 +17,7 @@ of times, and `count >= k` has to answer with no close at all.
    no new step either, but it cannot stream, and it is exact only if the counted tuple includes the owner.
 
 **Measured** on 1,459,824 generated scans (200 depots, 4 hours, one shard; commit 2782235, with the
-rewrite switched off by hand for the comparison). Bytes are the tuples' values, without framing. Memory
+rewrite switched off in the source for the comparison). Bytes are the tuples' values, without framing. Memory
 is the engines' own peak estimate, sampled every ten minutes of event time.
 
 | scans in each hour | tuples sent | bytes | shard | all depots |

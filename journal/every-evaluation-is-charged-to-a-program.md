@@ -1,6 +1,6 @@
 # Every evaluation of a rule is charged to its program, also outside its turns
 
-**Problem.** A reviewer who wrote none of the code attacked real processes as an analyst and as a scanner. Several speed-ups had moved a program's work out of its turns, where its
+**Problem.** A model that wrote none of the code attacked real processes as an analyst and as a scanner. Several speed-ups had moved a program's work out of its turns, where its
 bounds are enforced, into shared code that assumed it was cheap and could not fail. The fleets had one or two depots and two tally nodes with heaps of 512 MiB, on a busy machine.
 
 | attack | before | after |

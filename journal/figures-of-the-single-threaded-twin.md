@@ -3,7 +3,7 @@
 These were the published figures up to 9f318e72. [docs/performance.md](../docs/performance.md) has the current ones.
 
 
-These figures are from [the real-time benchmark](../docs/benchmarks.md): a loaded history, full windows, and depots that close by their own clocks.
+These figures are from [the real-time benchmark](../docs/performance.md#running-the-benchmark): a loaded history, full windows, and depots that close by their own clocks.
 
 **The main job runs at the full size. The analysts' 3,000 programs have not been shown to.**
 On the newest build that was tried at 600 depots, b2ee5945, 2,861 of 3,011 became live in 261 s and kept up, but with only three hours of history, and with no answer checked.

@@ -4,7 +4,7 @@
 
 | option | verdict |
 | --- | --- |
-| Send the files as they come, and close at the end | rejected. Facts in no order are [slow once a depot's index outgrows its memory](../docs/known-issues.md#depots), and a log with no closes makes a program keep all of it at once. It remains as plain `ingest` |
+| Send the files as they come, and close at the end | rejected. Facts in no order are [slow once a depot's index outgrows its memory](internal-limits-and-missed-targets.md#depots), and a log with no closes makes a program keep all of it at once. It remains as plain `ingest` |
 | **Sort on disk at the client, send in order, and close behind** | chosen. A line that cannot be read also shows before anything is sent |
 
 A small file records the sorted runs and the time up to which all is stored. Sending a row twice is safe, so that file may lag.

@@ -15,7 +15,7 @@ through negation. Both options were only reasoned about:
    nothing changes. If time falls, each round is right up to a later time. It needs no analysis.
 
 **Chosen: 2.** It is slow, but 2,000 cases took 7.6 s, generation and analysis included. The evaluator is
-itself checked against answers worked out by hand, and against clingo on the Northgate programs.
+itself checked against answers worked out by a model, and against clingo on the Northgate programs.
 
 ## The generator
 

@@ -52,4 +52,4 @@ The largest depot process fell from 2,299 to 1,173 MiB, and a tally node rose fr
 - A test of a parcel's prefix was estimated to pass one parcel, so a count of 1.9 GB stayed at the hub.
 - The planner knew a parcel only by the name of its column. A relation that called it `id` was hashed by two columns, and could use no arrangement.
 
-Three of the 21 still keep 0.3 to 4 GB at the hub, and [the known issues](../docs/known-issues.md#depots) name their kinds.
+Three of the 21 still keep 0.3 to 4 GB at the hub, and [the known issues](internal-limits-and-missed-targets.md#depots) name their kinds.

@@ -8,7 +8,7 @@ them, and 3,000 programs at 600 depots would be 1.8 million series for each figu
 | | |
 | --- | --- |
 | a registry (Micrometer, or Prometheus's client) | loaded and updated in every process, scraped or not. [Classes are what a depot's memory is made of](what-a-depot-process-costs.md), and the state machines would have to call it |
-| **ask at each scrape, and write the text by hand** | the format takes 70 lines. Calls and acknowledgements have a few counts. The rest is what `/v1/stats`, the log and the console's view already know |
+| **ask at each scrape, and write the text directly** | the format takes 70 lines. Calls and acknowledgements have a few counts. The rest is what `/v1/stats`, the log and the console's view already know |
 
 Eight depots with `missing`, under a wall clock, on a shared machine; one run. Half of the nodes were scraped 60 times, 2 s apart.
 

@@ -3,7 +3,7 @@
 **Problem.** `ingest` had a CSV reader, tables went through the reader of Soufflé's files, and three pieces of code each knew other spellings of a time. Scripts against real fleets showed what that cost.
 A space after each comma stored the status `" delivered"`, so a delivered parcel was reported missing, finally. A table's header, quotes and empty rows became rows. Capitals in a header, semicolons and JSON arrays were refused without the cause.
 
-**Decision.** The module `input` reads facts, tables, a broker's records, times and settings. `Rows`, the server's formatter of times and the engine's reading of uploaded tables are gone. [docs/files.md](../docs/files.md) has the rules.
+**Decision.** The module `input` reads facts, tables, a broker's records, times and settings. `Rows`, the server's formatter of times and the engine's reading of uploaded tables are gone. [docs/files.md](../docs/cli.md#files) has the rules.
 
 | choice | rejected | why |
 | --- | --- | --- |

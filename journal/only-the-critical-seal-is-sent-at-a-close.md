@@ -31,7 +31,7 @@ as the median of 24 closes at four depots. "After" has the round's other changes
 
 Huge pages alone took the owner from 3.5 ms to 2.8, and the replica from 1.4 to 1.1, in another such run with two twins. Five depots are too few to show a change at the tally nodes.
 
-Each node now notes when a close passes each step, and [the benchmark prints that](../docs/benchmarks.md#reading-the-report). Here, with eight depots and the same busy machine, the median close was begun 1.9 ms after it was due,
+Each node now notes when a close passes each step, and [the benchmark prints that](../docs/performance.md#running-the-benchmark). Here, with eight depots and the same busy machine, the median close was begun 1.9 ms after it was due,
 logged at 2.3, synced at 6.0, committed at 8.2 and sealed at 10.0. The last seal was in effect at 16.5, and the twin had decided at 18.6. So the two syncs are the largest part that is ours to wait for.
 
 ## Not done

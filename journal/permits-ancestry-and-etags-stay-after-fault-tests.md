@@ -20,7 +20,7 @@ The fleets shared seven cores, and the machine's load was mostly 75 to 190. So t
 ## What was found
 
 1. **A new depot waits if a member is moved before the site has begun its log.** Give `add-depot` a wrong host, and mend that with `move-node`. At 1803a769 the site then served. Now both members ask for `accept-loss`, which works, although no disk was lost. Fleet-wide answers wait meanwhile.
-   This is not fixed. One founder beside one moved member is also what a destroyed site looks like, once one machine is installed afresh and the catalog is lost. A founding permit for the moved member would let that site pass for a new one. [The manual](../docs/operating.md#depots-that-join-and-leave) now names the step.
+   This is not fixed. One founder beside one moved member is also what a destroyed site looks like, once one machine is installed afresh and the catalog is lost. A founding permit for the moved member would let that site pass for a new one. [The manual](../docs/operating.md#adding-and-removing-nodes) now names the step.
 2. **The scenario `moves` ended at its first move,** with an `AttributeError` in the check's own `Fleet.start`. Fixed.
 3. **`silent_site` assumes that no other depot is behind.** It reported that `held` lacked 7 rows (A10), and its three examples were of d002. That depot's Kafka source had just been killed. It had closed through 46500 and its held rows ended at 47251, while the examples were at 55001 and later.
    `waiting` named d002 too. So those scans were most likely still in Kafka; the record does not say when the depot got them. The check is unchanged.

@@ -18,7 +18,7 @@ Broadcasting a stream would give each shard the load that gathering gives one, f
 
 **Each fact is sent once.** The first plan for `missing` sent nearly every scan twice, as candidate and as
 witness. `SendOnce` has the shard derive one from the other. On 1,459,824 generated scans (200 depots, 4
-hours; commit 2782235, with the pass switched off by hand for the comparison):
+hours; commit 2782235, with the pass switched off in the source for the comparison):
 
 | | tuples before | after | bytes of values before | after |
 | --- | --- | --- | --- | --- |

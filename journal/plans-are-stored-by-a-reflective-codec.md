@@ -3,12 +3,12 @@
 **The problem.** Every node compiled each program's source for itself, and halted if the result differed from the outline that the depots ran.
 So any change to the planner, or a compiler that refused more, would have halted a fleet that was being upgraded.
 
-**The encoding.** A plan is some thirty kinds of record, and several people change them at once.
+**The encoding.** A plan is some thirty kinds of record, and several branches change them at once.
 
 | way | why not, or why |
 | --- | --- |
-| By hand, as `FormWriter` does for a depot's stage | A field that is added to a record and not to the writer is silently lost, and the node then runs another plan |
-| Jackson or Protocol Buffers | Neither is a dependency of the compiler or of the state machines. Jackson needs a registration for each sealed type, and Protocol Buffers a second copy of every record, which is the hand-written way again |
+| Field by field, as `FormWriter` does for a depot's stage | A field that is added to a record and not to the writer is silently lost, and the node then runs another plan |
+| Jackson or Protocol Buffers | Neither is a dependency of the compiler or of the state machines. Jackson needs a registration for each sealed type, and Protocol Buffers a second copy of every record, which is the first way again |
 | Reflection over records and sealed interfaces | Chosen. No field can be forgotten, and a type that it cannot store fails when the class is loaded |
 
 A field's tag is a hash of its name, and an empty field is left out, so adding a field changes no stored plan. Unlike most tagged formats, this one **refuses** a tag that it does not know:
@@ -25,4 +25,4 @@ A program from before plans were stored is always replaced, even if its outline 
 
 **A bug that this found.** A program's answer log kept its first plan when the program got a new id, which was harmless while the plan could not change. It is now a mutant.
 
-**Checked by hand.** A fleet of 8e78b66 with the eleven examples was stopped, and started with this build. Each program kept its answers and their seals, repeated none, and went on.
+**Checked once.** A fleet of 8e78b66 with the eleven examples was stopped, and started with this build. Each program kept its answers and their seals, repeated none, and went on.

@@ -2,7 +2,7 @@
 
 **The problem.** Random programs show that answers are right and never early. They cannot show that a program which
 *ought* to be accepted is, or that a need is the least, because the generator knows only the spellings that its author
-thought of. So we wrote programs from the specification alone, over a schema unlike Northgate's, and worked out by hand
+thought of. So we wrote programs from the specification alone, over a schema unlike Northgate's, and worked out by a model
 each refusal, answer and need. They are in `oracle/src/test/resources/language`; `WrittenCasesTest` runs each at every
 answer's need and 1 ms before it, on files and on two shards.
 

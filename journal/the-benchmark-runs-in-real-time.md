@@ -5,7 +5,7 @@ It reported a p99 of 156 ms for 3,000 programs. With about a billion facts reall
 after 13 minutes. A second driver did load a history, but ran only `missing`, with a hub a fifth of its size, and sent the closes itself.
 
 **The decision.** There is one driver. It loads the history, hands closing over to the depots, and deploys the programs while the traffic runs.
-[benchmarks.md](../docs/benchmarks.md) describes a run.
+[benchmarks.md](../docs/performance.md#running-the-benchmark) describes a run.
 
 ## A depot's clock setting is an entry of its log
 
@@ -47,7 +47,7 @@ of the full traffic: the shapes that list parcels come to 1,530 answers a second
 ## What is still kinder than life
 
 - The history is in the logs as batches of up to 2,000 facts, with a close every ten minutes. A real log has a small batch and a close each second, and takes longer to read back.
-- The traffic is even, with no night wave. `--peak` adds one by hand.
+- The traffic is even, with no night wave. `--peak` adds one.
 - Uploads are at most 3 s late, apart from one in 500 that is hours late and is refused.
 
 ## The old design on it

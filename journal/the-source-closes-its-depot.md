@@ -31,5 +31,5 @@ An answer's identity is the key instead. The client knew repeats by MD5, where a
 **Jars.** The connectors are a second program. Maven fetches test dependencies even when it skips the tests, so the broker is in a profile that `-Dquick` turns off.
 
 **Checks.** In `KafkaCrashIT` deliveries come on a partition that lags by 30 hours, so a lost or overtaken record raises a false alert. It kills all three
-connectors, a depot's owner, a tally node and the broker. Three seeded bugs each failed a test, once, by hand: a commit before the acknowledgement, the greatest mark for the least, and a close that ignores unread records.
+connectors, a depot's owner, a tally node and the broker. Three seeded bugs each failed a test, once: a commit before the acknowledgement, the greatest mark for the least, and a close that ignores unread records.
 With one broker, it does not try a change of leader or a broker's power cut.

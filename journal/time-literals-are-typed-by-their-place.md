@@ -6,7 +6,7 @@ as Soufflé's does, so it gave 2027, and a count was sealed as 0.
 **The options.**
 
 - *Every string that spells a time is a time.* It needs no inference, but `route: "2027-01-02"` could no longer name a symbol.
-- *A new token or a `time("…")` functor.* It is unambiguous, but it is not what people wrote.
+- *A new token or a `time("…")` functor.* It is unambiguous, but it is not what the model-written trials used.
 - *`to_number` parses times.* It changes the meaning of a Soufflé functor on data, silently.
 - *The literal takes the type that its place asks for,* as whole constants already do. This was chosen. It is one more set in `Slot`, no valid
   program changes its meaning, and the literal becomes a plain constant, so needs and plans are as for milliseconds.

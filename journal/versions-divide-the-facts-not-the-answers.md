@@ -5,7 +5,7 @@ was final after `T` by the old rules and before `T` by the new ones. [The hand-o
 So an alert that showed its deadline was lost: 12 of 29 parcels on a real fleet, with no fault and no warning, and `worst_depot` skipped 12 of 29 hours. The checkers compared whole rows, and could not see it.
 
 **The decision.** A change divides each output at a clock `C` ≤ `T`. A version gives the derivations with a positive fact in its stretch of clocks, and runs until it has decided them.
-[The manual](../docs/api.md#replacing-a-program) has the rule. The same fleet now loses 0 of 29 parcels, by text and by table, and skips 0 of 29 hours.
+[The manual](../docs/programs.md#replacing-a-program) has the rule. The same fleet now loses 0 of 29 parcels, by text and by table, and skips 0 of 29 hours.
 
 | option | why not |
 | --- | --- |

@@ -9,7 +9,7 @@ Compare only those in one table, which ran side by side.
 | --- | ---: |
 | the engine, with three stores a scan | 700 to 1,220 |
 | the engine, screening candidates by their close and keeping no set of them ([patch](alternatives/screen-candidates-without-a-set.patch)) | 690 to 1,020 |
-| a throwaway by hand: one hash probe a tuple, and a short list for each parcel | 260 to 380 |
+| a throwaway loop: one hash probe a tuple, and a short list for each parcel | 260 to 380 |
 
 The throwaway gave the same answers. Screening gained nothing beyond the noise. So `missing` got [a sieve](a-sieve-sifts-in-the-order-of-time.md).
 

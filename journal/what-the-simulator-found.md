@@ -66,7 +66,7 @@ The stricter judge found no bug in its first 2,000 seeds, in which 183 disks wer
 or in seeds 1000 to 1699 under each of the two squeezes that trim outboxes at once and leave busy programs out.
 
 ## Can it fail?
-Each bug was put by hand into a copy of one or two classes.
+Each bug was put into a copy of one or two classes.
 
 | bug | seeds that failed | mostly by |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A guard halted old depots
 
-**Found by** someone who is not on record.
+**Found by** a model whose run is not on record.
 
 **How it showed.** In a fleet of commit 08e68a77 whose tally nodes had been upgraded, adding `reached` with a `start` halted the depot. Of about 180 usual programs, 48 had such a plan.
 The operator is told to leave programs alone during an upgrade, but analysts cannot know that one is under way.

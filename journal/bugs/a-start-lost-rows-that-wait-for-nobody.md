@@ -1,6 +1,6 @@
 # A start lost rows that wait for nobody
 
-**Found by** someone who attacked [the fix for waits that were too short](waits-that-were-too-short.md), with the generator `FreePrograms`.
+**Found by** a model that attacked [the fix for waits that were too short](waits-that-were-too-short.md), with the generator `FreePrograms`.
 
 **How it showed.** A row that follows from static relations alone comes whatever the `start` is. But `out(p) :- quota(p, n), count : { scan{at: t}, t < 5 } >= n` lost the rows with `n = 0`, if the start was after 5.
 So did a negation whose group of depots is empty, or whose window has no end. A new generator, `FreePrograms`, found the first.

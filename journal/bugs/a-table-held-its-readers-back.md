@@ -1,6 +1,6 @@
 # A table held its readers back while they were planned
 
-**Found by** someone who is not on record.
+**Found by** a model whose run is not on record.
 
 **How it showed.** A table with no `from` stopped the answers of all its readers for as long as the costliest took to plan, which can be 40 s for each of its versions.
 

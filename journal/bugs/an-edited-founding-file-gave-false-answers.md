@@ -1,6 +1,6 @@
 # An edited or missing founding file gave false answers
 
-**Found by** someone who wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
+**Found by** a model that wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
 
 **How it showed.** `config/static/region.facts` was edited on a running fleet, and one tally node and one site were restarted. Every tally node then had a final answer from the edited row, below a `progress` that it had given, and every health was 200.
 A file that is missing from one host's copy of `config/` counts as an empty table, and `config/schema.dl` was believed in the same way.

@@ -2,7 +2,7 @@
 
 **How it showed.** Halfway through an upgrade, some replacements got a 503 which said that too few depots had replied, although all were up.
 
-**Found by** someone who is not on record. The cause was found by reading.
+**Found by** a model whose run is not on record. The cause was found by reading.
 
 **Cause.** Both members of half of the open sites must [witness a replacement](../a-version-ends-behind-a-fence.md), and a build of version 2 of the formats knows no such message.
 

@@ -1,6 +1,6 @@
 # The checks from outside, a fourth time
 
-Someone who wrote none of the product's code made the promise check stricter about tables before a start, extended it, and ran it. Two fleets ran at a time, with a load of 40 to 150 on 32 cores. Every run is listed.
+A model that wrote none of the product's code made the promise check stricter about tables before a start, extended it, and ran it. Two fleets ran at a time, with a load of 40 to 150 on 32 cores. Every run is listed.
 [The earlier runs](checks-from-outside-a-third-time.md) have an entry of their own.
 
 ## What they found
@@ -21,7 +21,7 @@ No fact was lost, no answer was false or missing, and nothing left a depot that 
 | A handed-over row under a version that had ended before the row's time | only the version of that time may give it |
 | A hand-over from a version that had ended before the row arose | it counts for nothing |
 
-The only demand that is dropped is that for the rows which are now forbidden. `test_starts.py` has nine tests of records that are written by hand, true and forged. Six fail with the check as it was. The self-test runs them first.
+The only demand that is dropped is that for the rows which are now forbidden. `test_starts.py` has nine tests of model-written records, true and forged. Six fail with the check as it was. The self-test runs them first.
 
 **A second reader found the check as strict as before**, and stricter where the table says so. Each change narrows the rows that may come or widens those that are owed, but for the one demand that is dropped.
 Both forms of the check also judged 16,816 records of one parcel, drawn from 2,500 cases with two to five tables, a start, and sometimes a question or `handover=false`. No row passed that had been a finding, and 266 rows and 11 silences became findings.
@@ -67,7 +67,7 @@ The program told two forged rows from these.
 
 ## The changed tests, read a second time
 
-Someone who wrote none of the changes read every Java test that lost a line between 2643a939 and 9be22842. None is weaker, and no test that passed has become a known bug.
+A model that wrote none of the changes read every Java test that lost a line between 2643a939 and 9be22842. None is weaker, and no test that passed has become a known bug.
 
 | test | what changed | verdict |
 | --- | --- | --- |
@@ -82,7 +82,7 @@ Someone who wrote none of the changes read every Java test that lost a line betw
 
 ## Two changes to the simulator's checks, read a second time
 
-Someone who wrote neither change read both, with their callers.
+A model that wrote neither change read both, with their callers.
 
 **`OldMachines` at fdca40f2 is as strict about data.** The one outcome that it newly allows is a leader whose disk has the whole committed log, by its digest. A commit on top of an older log still breaks "a depot's log has one history", and every machine must still serve in the end.
 It does not ask where the missing entries came from. One count is looser: "sites on old machines" now includes a site that caught up, so `DrillsTest` could pass although no site had stopped and got its newer disks. Counting only those that got them would mend that.
@@ -97,7 +97,7 @@ Both mends have since been made as that reader wrote them, and the trial test is
 
 ## After the last fixes
 
-Someone who wrote none of the product's code ran the promise check again, unchanged, with its default durations and new seeds. Three fleets ran at a time, with a load of 38 to 203 on 32 cores. Every run is listed, and none was repeated.
+A model that wrote none of the product's code ran the promise check again, unchanged, with its default durations and new seeds. Three fleets ran at a time, with a load of 38 to 203 on 32 cores. Every run is listed, and none was repeated.
 No run found a lost fact, and the present check found no false or missing answer.
 
 | build | scenario and seed | result |

@@ -1,6 +1,6 @@
 # The checks from outside, a second time
 
-Someone who wrote none of the product's code ran these, three fleets at a time, with a load of 20 to 150 on 32 cores. Every run is listed. [The earlier runs](promise-check-after-the-fixes.md) have an entry of their own.
+A model that wrote none of the product's code ran these, three fleets at a time, with a load of 20 to 150 on 32 cores. Every run is listed. [The earlier runs](promise-check-after-the-fixes.md) have an entry of their own.
 
 ## What they found
 
@@ -49,7 +49,7 @@ It has 29 new forgeries. Each of the 149 was caught. Three found nothing to forg
 | 318398eb | 805 | the same | passed, with 482,917 and 428,140 answers, and 12 faults |
 | 50d674e3 | 806 | the differential comparison with expiry, which those two seeds had not drawn | passed, with 480,069 answers |
 
-**`bin/test` now runs `interface` and `splits`** (M4). They place their facts by hand, and measure no time. Each passed all of 13 runs, at a load of 70 to 145. That does not show that they fail less than once in a hundred.
+**`bin/test` now runs `interface` and `splits`** (M4). They use fixed facts, and measure no time. Each passed all of 13 runs, at a load of 70 to 145. That does not show that they fail less than once in a hundred.
 The other scenarios take one to five minutes each, and their faults depend on the machine's timing.
 
 In a fresh clone of b4b38e0b, `bin/tallymark demo` exited with 0, and `bin/test` began to build; we stopped it there. The README's "By hand" gave its alert at 5acff63e.

@@ -1,6 +1,6 @@
 # The checks from outside, a third time
 
-Someone who wrote none of the product's code read the promise check for excuses, extended it, and ran it. Three fleets ran at a time, with a load of 70 to 190 on 32 cores. Every run is listed.
+A model that wrote none of the product's code read the promise check for excuses, extended it, and ran it. Three fleets ran at a time, with a load of 70 to 190 on 32 cores. Every run is listed.
 [The earlier runs](checks-from-outside-a-second-time.md) have an entry of their own.
 
 ## What they found
@@ -54,7 +54,7 @@ Every promise was exercised in some run. `large` was not run. [What the check le
 
 ## Faults of the checks
 
-Someone who did not write them has read the first three of these changes. [The verdict](#the-second-reading) follows.
+A model that did not write them has read the first three of these changes. [The verdict](#the-second-reading) follows.
 
 | the check | now |
 | --- | --- |
@@ -78,7 +78,7 @@ As before the change, a hand-over's need is also accepted from a version with `h
 
 ## After the last fixes
 
-Someone else who wrote none of the product ran the check again, unchanged, with five fleets at a time and a load of 27 to 200. No run was stopped or repeated. No fact was lost, and no answer was false.
+Another model that wrote none of the product ran the check again, unchanged, with five fleets at a time and a load of 27 to 200. No run was stopped or repeated. No fact was lost, and no answer was false.
 
 | build | scenario and seed | result |
 | --- | --- | --- |
@@ -93,7 +93,7 @@ Someone else who wrote none of the product ran the check again, unchanged, with 
 Programs were added, replaced, resumed or moved between lanes about once a second meanwhile. With seed 980, at a load of 70 to 80, a moved node took 18 and 40 s to be `whole`, after copies of about a second.
 The likely cause was found by reading, and is not proven: a twin counts as a copy only after a checkpoint that begins while it has caught up. One begins every 10 s at best, and each new run of a program clears `caughtUp`.
 
-**The first check knows no hand-overs.** All 161 answers are true of the version that they bear, and lie at most 8 s, the longest wait, before its start. Two were traced by hand: the old rules were still waiting on them, and the new ones make them final earlier.
+**The first check knows no hand-overs.** All 161 answers are true of the version that they bear, and lie at most 8 s, the longest wait, before its start. Two were traced: the old rules were still waiting on them, and the new ones make them final earlier.
 The present check expects such rows, but cannot read the first one's records.
 
 Every promise was exercised in some run. On 814ee209 these were not: A14, B9, C5, F10, F11, F13 to F16, G5, G6, H4, H7 to H10, L2, P10, Q4, and S4 to S10.

@@ -1,6 +1,6 @@
 # `programs compare` missed what an added column changes
 
-**Found by** someone who is not on record. The second person who [tried variants from outside](variants-tried-from-outside.md) mended it.
+**Found by** a model whose run is not on record. The second model that [tried variants from outside](variants-tried-from-outside.md) mended it.
 
 **How it showed.** After a column had been added, `programs compare` said that a count of whole facts would stay the same, although the replacement then counted more.
 

@@ -1,6 +1,6 @@
 # The long checks at the end of the round
 
-Someone who wrote none of the product's code ran these, two fleets at a time, with a load of about 40 to 120 on 32 cores.
+A model that wrote none of the product's code ran these, two fleets at a time, with a load of about 40 to 120 on 32 cores.
 Every run is listed. Each ran once, with the new seed 1101, and no check was changed. None of these failed, but [a later run](#four-more-scenarios-on-the-last-code) did.
 
 | build | seed | check | result |

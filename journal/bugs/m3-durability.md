@@ -2,7 +2,7 @@
 
 **Found by** the review of 08e68a77, as suspicions and smaller points.
 
-The cases on real processes were run by hand, once each.
+The cases on real processes were run once each, outside the tests.
 
 | suspicion | verdict | test |
 | --- | --- | --- |

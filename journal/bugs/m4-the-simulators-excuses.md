@@ -8,12 +8,12 @@ A review listed the places where the simulator's checks accepted too much. Each 
 | --- | --- | --- |
 | `VersionModels` | Nodes were never compared, so a row that was not owed could differ between them | Every row that anybody was given must be at every node, and `Comparison` demands the same rows from the same versions. No new answer may bear a stamp that a `progress` has covered |
 | `VersionModels` | A handed-over row was allowed, and not demanded | It is demanded, under the `progress` at which the old rules make it final, if every version until then derives it. Only an output of which the reply warns is left out: that is W3's open part, and the analyzer's `Boundary` says which outputs those are. `HandoverTest`, `UnlikeVersionsTest` and `LongHandoverTest` do not take its word |
-| `ProgramModel.isFinalThrough` | A row was owed under a `progress` only if one engine gave it too. An engine that stopped owed nothing | Rules that never wait are judged by the oracle alone, and an engine that stops fails the seed. For the others the oracle knows no needs. But each row that the engine makes final must follow by the oracle, then and in the end, so no need that is too small can excuse a row as being from before a `start` or a version. One that is too large only moves a row to a later version, which owes it or has it handed over. So this can hide a late row, but no lost or wrong one. `KnownNeedsTest` has needs that were worked out by hand |
+| `ProgramModel.isFinalThrough` | A row was owed under a `progress` only if one engine gave it too. An engine that stopped owed nothing | Rules that never wait are judged by the oracle alone, and an engine that stops fails the seed. For the others the oracle knows no needs. But each row that the engine makes final must follow by the oracle, then and in the end, so no need that is too small can excuse a row as being from before a `start` or a version. One that is too large only moves a row to a later version, which owes it or has it handed over. So this can hide a late row, but no lost or wrong one. `KnownNeedsTest` has needs that were worked out by a model |
 | `Subscriber` | Any repeat on another connection | A row that the last `progress` covers never comes again, and one that the cursor knows of comes again only in the two cases of [K25](k25-a-resumed-subscriber-can-get-a-repeat.md). The other repeats were rows that came after the last `progress` of their connection |
 | `Operator` | Any refusal to move a shard or to remove a node | Some version of the catalog since the call must give the reason |
 | `Operator`, `NewVersions` | "Expired", on the node's word, and any reason why a version cannot start | The catalog must show that something has expired. That had hidden a bug: some pairs of accepted rules could not be planned together. No such refusal passes any more |
 | `Simulation` | A program that could not be resumed was removed, and owed nothing | The subscribers of every removed program must have all that their `progress` promised |
-| `Losses` | No close ahead, write-off, or loss of a whole site | [The drills](../../docs/simulator.md#what-a-seed-draws) have those. The later drills also lose confirmed changes of the catalog, put all machines of a site back, and demand `progress` beside a silent tally node. Only scripted tests move a node |
+| `Losses` | No close ahead, write-off, or loss of a whole site | [The drills](../../docs/testing.md#the-simulator) have those. The later drills also lose confirmed changes of the catalog, put all machines of a site back, and demand `progress` beside a silent tally node. Only scripted tests move a node |
 | `Clerk.mayCheck` | The node's guard looked at only some answers | It was removed with W1, and the guard sees every new answer. It is off once a site has been written off, and there the drills check the same at the subscribers |
 
 **The tests.** Mutants name the checks of repeats, refusals, labels, restored sites, lost changes, old machines, and answers and health during a silence.
@@ -22,7 +22,7 @@ A review listed the places where the simulator's checks accepted too much. Each 
 
 ## The second reading
 
-Somebody who had not written them read the changes to the checks from 13ac1998 to 5acff63e, and the 20 mutants that were changed.
+A model that had not written them read the changes to the checks from 13ac1998 to 5acff63e, and the 20 mutants that were changed.
 `VersionModels` and `ProgramModel` are as strict as before, or stricter. `Losses` spares more disks only in a drill that restores a site. These places had become looser, or were looser than they had to be, and are mended:
 
 | where | what it let through | now |
@@ -47,7 +47,7 @@ So that one call may wait while the only open site is silent (seed 20030005, wit
 
 ## The third reading
 
-Somebody who had written none of it read the changes above, and those to `checks/` since 5acff63e. None hid a bug of the product, but three were looser than they had to be.
+A model that had written none of it read the changes above, and those to `checks/` since 5acff63e. None hid a bug of the product, but three were looser than they had to be.
 
 | change | verdict |
 | --- | --- |
@@ -61,6 +61,6 @@ Somebody who had written none of it read the changes above, and those to `checks
 
 ## What the later drills leave out
 
-- Changes are not lost where facts expire or a site is lost, since [the catalog's page](../../docs/catalog.md#what-is-not) leaves those to the operator.
+- Changes are not lost where facts expire or a site is lost, since [the catalog's page](../../docs/guarantees.md#what-is-not-promised) leaves those to the operator.
 - A site on old machines has its line up. What it takes while it reaches no tally node is the README's first known issue.
 - No tally node is silenced in a fleet with a cap on disclosures, which waits for the catalog's quorum (seed 20021247, with replacements in every seed), or where a shard has one twin.

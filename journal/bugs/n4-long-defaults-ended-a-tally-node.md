@@ -1,6 +1,6 @@
 # N4: long defaults ended a tally node
 
-**Found by** someone who wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
+**Found by** a model that wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
 
 **How it showed.** A tally node with 384 MiB of heap ran out of memory in three ways, each with a default of 2 or 20 KB: an analyst's trial with 30,000 short facts, a table of 300,000 short lines, and a deploy after such a column had been added to a large table.
 

@@ -19,7 +19,7 @@ Under a manual clock, ticks before the time of day, and those that most depots h
 **What remains.** Under a manual clock the state still grows, up to that share of the quota. The known bug that demands under 20 MiB had been replaced by the weaker demand above. It is back unchanged, and still fails.
 To stop making ticks at 20 MiB would hold back the answers of the depot that has closed (I5). To have both, an engine would have to give each row its ticks only when that row's depot has closed, and we did not build that.
 
-**A second attempt** was to rewrite the rule instead: decide the negation once for each depot and tick, and join the depot's rows afterwards. Written so by hand, the known bug's program kept 0.56 MB in place of 36.1 MB, and gave as many answers.
+**A second attempt** was to rewrite the rule instead: decide the negation once for each depot and tick, and join the depot's rows afterwards. Written so, the known bug's program kept 0.56 MB in place of 36.1 MB, and gave as many answers.
 We did not put that into the analyzer. It changes the plans of running kinds of program, and it only divides the state by the rows of a depot. With one row for each of 600 depots, as is usual, the state is what it was. The known issues give the rewrite as advice.
 We tried the limit of 16 MiB and 100,000 tuples under a manual clock too. The known bug then passed, but the depot that had closed got 992 of its 7,200 answers, so that was taken out again.
 

@@ -1,6 +1,6 @@
 # P8: one wide batch got programs suspended that keep nothing
 
-**Found by** someone who attacked [the fix of N19](n19-rules-and-empty-tables-ended-depots.md).
+**Found by** a model that attacked [the fix of N19](n19-rules-and-empty-tables-ended-depots.md).
 
 **How it showed.** Sixty programs only passed a column on. After one batch of 1 MB with long routes, a depot with 128 MiB suspended 25 of them for memory. It did so again when they read the batch later.
 

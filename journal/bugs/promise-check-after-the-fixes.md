@@ -1,6 +1,6 @@
 # The checks from outside, after the fixes
 
-Someone who wrote none of the product's code ran these, two fleets at a time, with a load of 15 to 150 on 32 cores. Every run is listed. Those of the promise check had 20 to 120 s of faults.
+A model that wrote none of the product's code ran these, two fleets at a time, with a load of 15 to 150 on 32 cores. Every run is listed. Those of the promise check had 20 to 120 s of faults.
 No run showed a lost fact, or an answer that was false, early or withdrawn.
 
 ## What they found

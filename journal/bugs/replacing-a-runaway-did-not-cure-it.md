@@ -1,6 +1,6 @@
 # Replacing a runaway did not cure it
 
-**Found by** someone who is not on record. It is a relative of what an attack on [the fix of W3](w3-a-shorter-window-lost-alerts.md) found.
+**Found by** a model whose run is not on record. It is a relative of what an attack on [the fix of W3](w3-a-shorter-window-lost-alerts.md) found.
 
 **How it showed.** A rule with a negation forgot to join on the parcel, and was suspended. Its mended version was suspended too.
 

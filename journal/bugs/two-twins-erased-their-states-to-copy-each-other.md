@@ -1,6 +1,6 @@
 # Two twins erased their states to copy each other
 
-**Found by** someone who attacked [the fix of K27](k27-a-twin-refused-a-receiver-for-ever.md).
+**Found by** a model that attacked [the fix of K27](k27-a-twin-refused-a-receiver-for-ever.md).
 
 **How it showed.** Facts had expired, and both twins of a shard went back to old disks. Each lacked what a different sender had trimmed, and either could have gone on with the other sender.
 Within seconds the program was suspended, with its state lost.

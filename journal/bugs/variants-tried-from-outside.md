@@ -1,6 +1,6 @@
 # Variants that were tried from outside
 
-Someone who wrote none of the fixes looked for their relatives on real processes, in fleets of one to four depots.
+A model that wrote none of the fixes looked for their relatives on real processes, in fleets of one to four depots.
 
 **Found and fixed:** [edited founding files](an-edited-founding-file-gave-false-answers.md), [a byte order mark in a table](w17-a-byte-order-mark-changed-a-tables-first-row.md), [write-offs that commands did not name](w15-clients-passed-a-part-off-as-the-whole.md), [a question that outlasted a cap](x6-protected-values-were-read-by-guessing.md), [long defaults](n4-long-defaults-ended-a-tally-node.md), and [four ways to end a small depot](x2-long-symbols-ended-a-small-depot.md).
 

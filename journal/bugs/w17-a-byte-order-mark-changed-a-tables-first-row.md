@@ -1,6 +1,6 @@
 # W17: A byte order mark changed a table's first row
 
-**Found by** someone who wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
+**Found by** a model that wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
 
 **How it showed.** A table that a spreadsheet had saved was accepted, but its first value began with U+FEFF and so matched nothing. The first depot of `region` was then in no region, and the answers were final all the same.
 

@@ -1,6 +1,6 @@
 # Waits that were too short
 
-**Found by** someone who attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md), by reading and with two new generators.
+**Found by** a model that attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md), by reading and with two new generators.
 
 We attacked [the fix for waits with no value](a-wait-with-no-value-hid-others.md) by reading, and with two new generators. `OddPrograms` computes windows, heads and depots from the facts.
 `NearMisses` makes small edits to the shapes that the planner looks for. Five faults came out. None needs a failure, and each needs an unusual rule.

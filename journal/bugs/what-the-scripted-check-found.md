@@ -47,7 +47,7 @@ Together they had 761,658 facts, 1,936 programs and 257 recoveries. No time limi
 **`spill` failed, because no state went to disk, so that it proved nothing about spilling.** Its 476,204 answers were right. Its flood of parcels was meant for `reached` to keep,
 and `reached` is now recomputed from an arrangement. `backlog` rests on the same flood, and had no such guard. Both now also run four programs that keep a row for each dispatch,
 and both have the guard. No program, fault or limit was taken away, and another model has reviewed the change. In that form, on the same code and with the same seed, both passed, and state went to disk.
-A first form with one such program still spilled nothing in `spill`, and its hand-written need was wider than the least one. The counts below are without these further runs.
+A first form with one such program still spilled nothing in `spill`, and its model-written need was wider than the least one. The counts below are without these further runs.
 
 The names are those that the check prints. The counts are of single comparisons, in that run.
 
@@ -60,8 +60,8 @@ The names are those that the check prints. The counts are of single comparisons,
 | Every answer is what one machine computes, whatever its lane and whatever it shares | `right` | 3,836,988 answers |
 | No answer is withdrawn, `progress` is honest, and resuming loses nothing and repeats nothing that `progress` covered | `complete`, `resume`, `progress` | at each of 167,992 `progress` events; in the end, anew at every tally node |
 | No answer comes twice on a connection | `no-repeat` | every answer |
-| No answer is early, and no timeout stands in for a close | `not-early` | every answer, against the hand-written need and against its label |
-| Each answer is final, and labeled with the least need and with any `since` | `labeled` | every label equals the hand-written need |
+| No answer is early, and no timeout stands in for a close | `not-early` | every answer, against the model-written need and against its label |
+| Each answer is final, and labeled with the least need and with any `since` | `labeled` | every label equals the model-written need |
 | Monotone answers stream; others wait for their own need alone | `own-need` | with one site silent and cut off, all that was due came |
 | Evidence is whole and exact, at every node | `evidence` | each mark's count, for a sample of seals during the faults and after them |
 | `waiting` names who holds answers back, and `held` lists just what waits for them | `waiting`, `held` | a silent site, a cut one and a lost one; `held` once, for `missing` |
@@ -96,7 +96,7 @@ Earlier runs:
 - At 2450eedf, with seed 11 and a load of 190 to 255 on 32 cores, `twins`, `sharing`, `retention`, `priorities` and `lookback` did not heal within 60 s. A node then needed some 30 s to start.
   No answer was early or lost. Run again with that seed, at a load of 60 to 100, all five healed within 15 s.
 - At 5ba6de78, with seed 12, 13 of the 15 older scenarios were run, and passed.
-- [`bin/tallymark chaos --seconds 240 --spares --seed 12 --retain 60`](../../docs/chaos.md) kept every promise at 02c4abcc, on 239,709 facts and 157,895 answers.
+- [`bin/tallymark chaos --seconds 240 --spares --seed 12 --retain 60`](../../docs/testing.md#chaos) kept every promise at 02c4abcc, on 239,709 facts and 157,895 answers.
 
 A time limit that is missed while the load exceeds the number of cores is printed as inconclusive. That scenario has then not passed, and the check exits with 2.
 
@@ -147,7 +147,7 @@ A third has changed since. Another program's cursor could get 400 or all the ans
 One check was wrong and was replaced. It wanted `suspended` at once after a twin's disk was emptied, but the interface says that only when both twins have stopped
 the program. It now wants a stopped twin at once, `suspended` within 10 s, and no `progress` meanwhile.
 
-"Its state is lost" is excused in two cases, as in [faults.md](../../docs/faults.md). One is in `quotas`, once facts have expired and both twins are emptied.
+"Its state is lost" is excused in two cases, as in [faults.md](../../docs/guarantees.md). One is in `quotas`, once facts have expired and both twins are emptied.
 The other is with every fact kept, from the loss of both twins' disks until 5 s after the fleet has healed, and only for want of what other shards had sent.
 The program must have resumed by then. A check that allowed only the first failed `twins`, on suspensions of a tenth of a second.
 

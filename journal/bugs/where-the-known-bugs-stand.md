@@ -112,7 +112,7 @@ The two checks that had become looser about tables before a start are [strict ag
 
 ## What has not been checked
 
-- **Attacks.** Each journal entry says what somebody other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the last few fixes: the wait for a deposed Kafka leader that misses a call, the limit on a site's report of its tail, the old lane of a program with no progress, and the guards after a new text.
+- **Attacks.** Each journal entry says what a model other than its author tried. Some fixes were only read, among them M5, the quicker expiry, `ExtractIds` and `handover=false`. [Variants of the reproductions](variants-tried-from-outside.md) did not reach W18 at size, or the connectors under faults. Nobody has attacked the last few fixes: the wait for a deposed Kafka leader that misses a call, the limit on a site's report of its tail, the old lane of a program with no progress, and the guards after a new text.
 - **Tests.** Many new tests have a mutant or were run without their fix, but not all.
 - **Campaigns.** [The simulator](simulator-campaigns-after-the-fixes.md) has run about 30,000 new seeds on many commits, and we want 50,000 on the last. Only 600 ran on the last product. One of the 2,000 before them failed, on a drill that a fix had made wrong.
   [The checks from outside](checks-from-outside-a-second-time.md) ran at cb25f974 with seed 830. Sixteen scenarios were clean, and `roster` and `large` were stopped for lack of time. Two failed on the needless wait of `hop`, and `connectors` on [a relative of Q1](q1-a-question-was-empty-while-a-depot-joined.md), which is since fixed, as is `hop`. [Later runs](checks-from-outside-a-third-time.md) and [the latest](checks-from-outside-a-fourth-time.md) have entries of their own. The run with 100 depots was not repeated after the last two sets of fixes.
@@ -127,7 +127,7 @@ The changes to `PrivateWireTest`, `SortedHistoryTest`, `DamagedDirectoryTest` an
 
 ## Second readings of the last changes to checks
 
-Somebody who wrote none of these read them and their callers, and ran nothing. The first three are those that [the third reading](m4-the-simulators-excuses.md#the-third-reading) changed.
+A model that wrote none of these read them and their callers, and ran nothing. The first three are those that [the third reading](m4-the-simulators-excuses.md#the-third-reading) changed.
 
 | change | verdict |
 | --- | --- |
@@ -140,7 +140,7 @@ Somebody who wrote none of these read them and their callers, and ran nothing. T
 
 ### The changes from f5929b0c to 9e980886
 
-Somebody who wrote none of these read every line that they removed from tests, and ran the mutants below.
+A model that wrote none of these read every line that they removed from tests, and ran the mutants below.
 
 | change | verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # X2, X4: long symbols and unread audits ended a small depot
 
-**Found by** someone who wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
+**Found by** a model that wrote none of the fixes, and [tried variants of them from outside](variants-tried-from-outside.md).
 
 **How it showed.** A few programs and questions of one analyst that made symbols of 1.5 MB ended the owners of both depots, with 96 MiB of heap. With 64 MiB, symbols of 250 KB were enough.
 And 300 audits that a scanner did not read ended its depot's owner, once the log had several large entries.

@@ -1,4 +1,4 @@
-"""Programs after docs/cookbook.md, and some that read a table or an added column, with their answers worked out by hand.
+"""Programs after docs/cookbook.md, and some that read a table or an added column, with their answers worked out by a model.
 
 A name is a shape and its parameters, as in `daily.havana`. Derivations have the form that model.py describes.
 """

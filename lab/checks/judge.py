@@ -1,4 +1,4 @@
-"""Holds a record against the promises. It reads the record and the hand-written models, and nothing else."""
+"""Holds a record against the promises. It reads the record and the expected answers, and nothing else."""
 import bisect
 from collections import Counter, defaultdict
 

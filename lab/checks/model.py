@@ -1,4 +1,4 @@
-"""The programs, and what each must answer, worked out by hand from the language's definition.
+"""The programs, and what each must answer, worked out by a model from the language's definition.
 
 A model yields (row, last, needs) for each derivation: `last` is the latest clock among the facts
 that it follows from, and each need is (stream, through, depots). Where `last` is not its only positive

@@ -1,4 +1,4 @@
-"""What is done to each fleet. Every episode stays within what docs/faults.md says is survived."""
+"""What is done to each fleet. Every episode stays within what docs/guarantees.md says is survived."""
 import time
 
 from clients import Subscriber, now

@@ -1,4 +1,4 @@
-"""Holds the newer calls to the words of the interface, on a few facts that are placed by hand, and `why` to every program's model."""
+"""Holds the newer calls to the words of the interface, on a few fixed facts, and `why` to every program's model."""
 import json
 import random
 import threading

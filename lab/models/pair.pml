@@ -1,5 +1,5 @@
 /*
- * A depot's pair with a spare (docs/depot.md). Checked by PairModelTest.
+ * A depot's pair with a spare (docs/protocols.md). Checked by PairModelTest.
  *
  * Each step is one node's, and changes only that node. What a driver (an owner, or a survivor
  * that recruits) has sent stays deliverable after it has crashed, until it opens its next session;

@@ -1,4 +1,4 @@
-"""Holds a history against the promises, by their ids in docs/promises.md. It reads only the record."""
+"""Holds a history against the promises, by their ids in PROMISES.md. It reads only the record."""
 import bisect
 import itertools
 import operator

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs real fleets under load and faults, records what their clients send and get, and holds that against docs/promises.md.
+"""Runs real fleets under load and faults, records what their clients send and get, and holds that against PROMISES.md.
 
 Exits with 0 if every promise that was exercised held, 1 if one is broken, and 2 if the check itself failed.
 """
@@ -24,7 +24,7 @@ import scenario
 from judge_operations import judge
 
 HOME = Path(__file__).resolve().parents[3]
-PROMISES = HOME / "docs/promises.md"
+PROMISES = Path(__file__).with_name("PROMISES.md")
 
 
 def arguments():

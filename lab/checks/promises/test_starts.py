@@ -35,7 +35,7 @@ def findings(waits, start, seen, answers, gives_up_at=None, is_question=False, l
     given = [{"row": {"parcel": "P", "depot": "d000", "at": seen}, "version": version, "final": True, "t": 9,
               "seal": {"id": "s", "needs": [{"stream": "scan", "through": need, "depots": model.ALL}]}} for version, need in answers]
     entries = [
-        {"kind": "founded", "scenario": "by hand", "allowance": None, "retain": None, "depots": ["d000"], "spares": False, "tables": {"tariff": tariff(0, waits[0][1])}},
+        {"kind": "founded", "scenario": "fixed", "allowance": None, "retain": None, "depots": ["d000"], "spares": False, "tables": {"tariff": tariff(0, waits[0][1])}},
         {"kind": "facts", "stream": "scan", "facts": [["P", "d000", seen, "R0", "out", "kim", 1]]},
         {"kind": "close", "depot": "d000", "through": END},
         *({"kind": "table", "relation": "tariff", "rows": tariff(number, wait)} for number, (_, wait, _) in enumerate(waits) if number),

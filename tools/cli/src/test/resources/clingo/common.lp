@@ -1,4 +1,4 @@
-% Shared by the encodings of the Northgate programs, which were written by hand from the comments at
+% Shared by the encodings of the Northgate programs, which were model-written from the comments at
 % the top of each. Every depot is closed through `through`; ticks hold up to `horizon`.
 #const hour = 3600000.
 #const day = 86400000.

@@ -92,11 +92,11 @@ final class FlinkCommand implements Callable<Integer> {
   private boolean eagerTimers;
 
   // While depots paused, this cut the p99 wait of the other regions from 1,986 to 37 ms. It is off
-  // because it gives up Flink's watermarks for our seal, written by hand. Turn it on to compare
+  // because it gives up Flink's watermarks for a copy of our seal logic. Turn it on to compare
   // with such a job. See journal/against-flink.md.
   @Option(
       names = "--closes-as-data",
-      description = "The regional count tracks its own depots' closes, by hand.")
+      description = "The regional count tracks its own depots' closes, itself.")
   private boolean closesAsData;
 
   @Option(

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The judge's own answers, against ones worked out by hand from docs/language.md. */
+/** The judge's own answers, against ones worked out by a model from docs/language.md. */
 class OracleTest {
   private static final String SCHEMA =
       ".stream e(key: symbol, depot: symbol owner, at: time clock)";

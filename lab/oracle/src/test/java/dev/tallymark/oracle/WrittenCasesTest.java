@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Programs written from the language reference alone, with answers and needs worked out by hand.
+ * Programs written from the language reference alone, with answers and needs worked out by a model.
  * Each must come out at its need and not a millisecond before, on files and on two shards.
  */
 class WrittenCasesTest {

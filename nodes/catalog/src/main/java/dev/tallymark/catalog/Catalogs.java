@@ -15,7 +15,7 @@ import dev.tallymark.seal.In;
 import java.util.List;
 import java.util.Optional;
 
-/** Starts a node's part of the catalog. See {@code docs/catalog.md}. */
+/** Starts a node's part of the catalog. See {@code docs/protocols.md}. */
 public final class Catalogs {
   /** Versions leap by this when the voters have lost their log and go on from a copy. */
   public static final long VERSION_LEAP = Ledger.LEAP;

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One real voter, with the other two played by hand. */
+/** One real voter, with the other two played by the test. */
 class RejoinTest {
   private final World world = new World(1);
   private final Genesis genesis = SmallFleet.genesis(Schema.EMPTY, 1, 0, 3, 1);

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
- * Breaks a site at random. It keeps to what docs/depot.md promises to survive: after a disk has
- * lost data no other does until the depot has committed something new, and one clock is wrong.
+ * Breaks a site at random. It keeps to what the guarantees say is survived: after a disk has lost
+ * data no other does until the depot has committed something new, and one clock is wrong.
  */
 final class Nemesis {
   private final Rig rig;

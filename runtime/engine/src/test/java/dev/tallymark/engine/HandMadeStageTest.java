@@ -33,7 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The missing-parcel stage written out by hand, so that no planner stands between. */
+/** The missing-parcel stage written out in full, so that no planner stands between. */
 class HandMadeStageTest {
   private static final Variable P = new Variable("p", Type.SYMBOL);
   private static final Variable D = new Variable("d", Type.SYMBOL);

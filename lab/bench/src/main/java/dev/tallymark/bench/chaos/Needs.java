@@ -1,8 +1,8 @@
 package dev.tallymark.bench.chaos;
 
 /**
- * What a Northgate program's answers need, written down by hand so that the fleet's own labels are
- * not trusted. The SQL speaks of a row {@code m} of the workload's query, and of a depot {@code r}.
+ * What a Northgate program's answers need, model-written so that the fleet's own labels are not
+ * trusted. The SQL speaks of a row {@code m} of the workload's query, and of a depot {@code r}.
  *
  * @param streams each, with how much less than {@code m.need} it must be closed through
  * @param depots holds if the answer needs {@code r.depot}

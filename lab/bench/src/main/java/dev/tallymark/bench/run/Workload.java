@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A program and, beside it, the same question in SQL, written by hand. The query gives the answer's
+ * A program and, beside it, the same question in model-written SQL. The query gives the answer's
  * columns and then one more: {@code need}, the latest time that the answer needs closed, or, for a
  * monotone program, {@code sent}, when the last fact that it follows from was due.
  */

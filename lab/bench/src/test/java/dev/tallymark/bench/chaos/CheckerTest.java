@@ -14,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * An honest record, written by hand, passes; each lie in it is caught by the check that is meant
- * for it.
+ * An honest, model-written record passes; each lie in it is caught by the check that is meant for
+ * it.
  */
 class CheckerTest {
   private static final Path HOME = Path.of(System.getProperty("tallymark.home"));

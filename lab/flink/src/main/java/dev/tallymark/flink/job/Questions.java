@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.apache.flink.streaming.api.datastream.DataStream;
 
 /**
- * The analysts' shapes as Flink dataflows, written by hand. These are the shapes that read only
+ * The analysts' shapes as Flink dataflows, all model-written. These are the shapes that read only
  * scans and need no self-join. The others were not written, though Flink could express most.
  */
 public final class Questions {

@@ -36,7 +36,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 
-/** {@code tallymark bench}. docs/benchmarks.md describes a run. */
+/** {@code tallymark bench}. docs/performance.md describes a run. */
 @Command(
     name = "bench",
     showDefaultValues = true,
@@ -104,7 +104,7 @@ public final class BenchCommand implements Callable<Integer> {
           "Programs by name, `none`, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
   private @Nullable List<String> programs;
 
-  // With 2, a stall at one tally node costs the subscriber nothing (docs/client.md). The default is
+  // With 2, a stall at one tally node costs a subscriber nothing (docs/clients.md). The default is
   // 1, as each answer is otherwise sent twice. Raise it for runs that pause or kill a tally node.
   // The gain was not measured alone; journal/an-overloaded-twin-slows-the-pack.md has a run with
   // it.
@@ -163,7 +163,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin private HistoryOptions history = new HistoryOptions();
 
   // Shows whether memory and disk stay level. It is off because tally nodes collect their garbage
-  // before each reading, which pauses them (docs/benchmarks.md). Turn it on for long runs whose
+  // before each reading, which pauses them (docs/performance.md). Turn it on for long runs whose
   // waits do not matter. It has no gain to measure; journal/an-expired-answer-may-leave-its-name.md
   // has a run with it.
   @Option(

@@ -73,7 +73,7 @@ public final class ChaosCommand implements Callable<Integer> {
   private long rate = 1_000;
 
   // Lets the run test expiry under faults. With it off, the audit must have every acknowledged
-  // fact, however old (docs/chaos.md). Turn it on to check a fleet that has a retention. The gain
+  // fact, however old (docs/testing.md). Turn it on to check a fleet that has a retention. The gain
   // was not measured, and no journal entry covers this switch.
   @Option(
       names = "--retain",

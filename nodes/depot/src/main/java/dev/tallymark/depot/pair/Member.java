@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's place in its site, as owner, replica or spare. It decides which session the node is
- * in, and hands each message to the part that it is for. docs/depot.md has the protocol.
+ * in, and hands each message to the part that it is for. docs/protocols.md has the protocol.
  */
 public final class Member {
   public interface Listener {

@@ -98,7 +98,7 @@ public final class UpCommand extends FleetCommand {
   private boolean acceptStateLoss;
 
   // Has systemd start the nodes, and start them again. It is off because it starts nothing by
-  // itself. Turn it on for a host whose nodes must run unattended (docs/monitoring.md). The gain
+  // itself. Turn it on for a host whose nodes must run unattended (docs/operating.md). The gain
   // was not measured: journal/metrics-are-read-when-asked-for.md records only that the units were
   // verified.
   @Option(
@@ -108,7 +108,7 @@ public final class UpCommand extends FleetCommand {
   private @Nullable Path units;
 
   // Leaves the running of the nodes to a supervisor. It is off because nothing runs without one.
-  // Turn it on under a supervisor, as with the Debian package (docs/installing.md). The gain was
+  // Turn it on under a supervisor, as with the Debian package (docs/operating.md). The gain was
   // not measured, and no journal entry covers this switch.
   @Option(
       names = "--no-start",

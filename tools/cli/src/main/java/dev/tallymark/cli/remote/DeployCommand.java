@@ -38,8 +38,8 @@ public final class DeployCommand extends RemoteCommand {
   private @Nullable Long start;
 
   // Lets a program run although facts that it would read have expired. It is off because hiding
-  // facts can change the answers. Turn it on only when those facts are gone (docs/api.md). The gain
-  // was not measured. See journal/expiry-is-an-entry-in-the-log.md.
+  // facts can change the answers. Use it only when those facts are gone (docs/programs.md). The
+  // gain was not measured. See journal/expiry-is-an-entry-in-the-log.md.
   @Option(
       names = "--since",
       paramLabel = "T",

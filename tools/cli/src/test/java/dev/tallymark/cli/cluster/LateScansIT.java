@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Late scans on a fleet of real processes, as docs/late.md describes them. */
+/** Late scans on a fleet of real processes, as docs/language.md describes them. */
 class LateScansIT {
   private static final long HOUR = 3_600_000;
   private static final String FACTS = "/v1/facts/scan";
