@@ -23,6 +23,12 @@ class OverloadTest {
   private static final String HEAVY = "simulator/OverloadTest$Scene#oneHeavyProgram";
   private static final String STORED = "simulator/OverloadTest$Scene#aHeavyReaderOfStoredRows";
 
+  private static final String OBSTRUCTS = "simulator/OverloadTest$Scene#oneSlowProgram";
+  private static final String STAGED = "simulator/OverloadTest$Scene#aSlowLaterStage";
+
+  private static final Edit NO_OBSTRUCTORS =
+      new Edit("tally/twin/ProgramBudgets", "lacksRoom ? busy : List.of()", "List.of()");
+
   private static final List<Edit> SLOW =
       List.of(
           new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
@@ -47,13 +53,16 @@ class OverloadTest {
 
   @Test
   void aProgramThatNeverRestsIsHeldAloneUntilItDoes() throws Exception {
-    assertThat(new MutatedSystem(SLOW, List.of(HEAVY)).test(HEAVY)).isEmpty();
+    var edits = new ArrayList<>(SLOW);
+    edits.add(NO_OBSTRUCTORS);
+    assertThat(new MutatedSystem(edits, List.of(HEAVY)).test(HEAVY)).isEmpty();
   }
 
   @Test
   void holdingNoProgramIsNoticed() throws Exception {
     var edits = new ArrayList<>(SLOW);
     edits.add(new Edit("tally/twin/ProgramBudgets", "> WORK_BETWEEN_RESTS", "< 0"));
+    edits.add(NO_OBSTRUCTORS);
     assertThat(new MutatedSystem(edits, List.of(HEAVY)).test(HEAVY).orElseThrow())
         .contains("programs held");
   }
@@ -69,6 +78,31 @@ class OverloadTest {
         .contains("answers at last");
   }
 
+  @Test
+  void aProgramThatIsSlowWithinItsBudgetDoesNotStopTheOthers() throws Exception {
+    var edits = slowWithinBudget();
+    assertThat(new MutatedSystem(edits, List.of(OBSTRUCTS)).test(OBSTRUCTS)).isEmpty();
+
+    edits.add(NO_OBSTRUCTORS);
+    assertThat(new MutatedSystem(edits, List.of(OBSTRUCTS)).test(OBSTRUCTS).orElseThrow())
+        .contains("the light program's progress");
+  }
+
+  @Test
+  void whatOtherShardsSendToASlowProgramDoesNotStopTheDepots() throws Exception {
+    var edits = slowWithinBudget();
+    assertThat(new MutatedSystem(edits, List.of(STAGED)).test(STAGED)).isEmpty();
+
+    edits.add(new Edit("tally/twin/Evaluation", "return depotBacklog;", "return backlog();"));
+    assertThat(new MutatedSystem(edits, List.of(STAGED)).test(STAGED).orElseThrow())
+        .contains("the light program's progress");
+  }
+
+  /** As when every step waits for the disk. */
+  private static List<Edit> slowWithinBudget() {
+    return new ArrayList<>(SLOW.subList(0, SLOW.size() - 1));
+  }
+
   static final class Scene {
     private static final int PROGRAMS = 40;
     private static final int PARCELS = 200;
@@ -81,7 +115,16 @@ class OverloadTest {
         first(p) :- scan{parcel: p, at: t}, scan{parcel: q, at: t}, strlen(cat(p, q)) = 6.
         """;
 
-    private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+    private static final String PAIRS_AFTER_A_JOIN =
+        """
+        .decl again(p: symbol, at: time)
+        again(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t <= u, u <= t + 1m.
+        .decl first(p: symbol)
+        .output first
+        first(p) :- again(p, t), again(q, t), strlen(cat(p, q)) = 6.
+        """;
+
+    private ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
     private final List<Reply.Ack> acks = new ArrayList<>();
     private int rounds;
 
@@ -123,6 +166,34 @@ class OverloadTest {
       fleet.world.run(120_000);
       assertThat(Pace.decode(acks.getLast().terms()).held()).as("held at last").isEmpty();
       assertThat(answerCount(heavy)).as("the heavy one's, at last").isEqualTo(rounds * 10);
+    }
+
+    void oneSlowProgram() {
+      keepsUpBeside(PAIRS, 30, 1_500);
+    }
+
+    void aSlowLaterStage() {
+      fleet = new ScriptedFleet(2, 1, 2);
+      keepsUpBeside(PAIRS_AFTER_A_JOIN, 1, 200);
+    }
+
+    private void keepsUpBeside(String source, int loadsAtOnce, long withinMillis) {
+      Deployment light = fleet.deploy("light", SEEN);
+      Deployment slow = fleet.deploy("slow", source);
+      while (rounds < 30) {
+        for (int i = 0; i < loadsAtOnce; i++) {
+          load();
+        }
+        fleet.world.run(withinMillis);
+        assertThat(fleet.progressOf("t0", light))
+            .as("the light program's progress")
+            .isEqualTo(rounds * HOUR);
+      }
+      assertThat(fleet.progressOf("t0", slow))
+          .as("the slow one's, so far")
+          .isLessThan(rounds * HOUR);
+      fleet.world.run(300_000);
+      assertThat(answerCount(slow)).as("the slow one's answers").isEqualTo(90);
     }
 
     void aHeavyReaderOfStoredRows() {

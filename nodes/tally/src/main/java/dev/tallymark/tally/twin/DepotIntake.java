@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets the depots' messages into a twin no faster than its programs can work through them. While
  * they have too much, the depots get no credit and stop reading their logs. That slows all programs
- * together, and they stay at one place in each log.
+ * together, and they stay at one place in each log. Only what the depots have sent counts, and a
+ * few programs cannot keep the others waiting: see {@link ProgramBudgets}.
  *
  * <p>Depots that are live go first. Those that are far behind, and backfills, get the time that is
  * left, and about a fifth of it however busy the twin is.
@@ -40,7 +41,13 @@ final class DepotIntake {
   /** About what one round of catching up takes. A turn has more of them if it comes late. */
   private static final long ROUND_MILLIS = 1;
 
-  private static final int MOST_ROUNDS = 16;
+  private static final int MOST_ROUNDS = 256;
+
+  /** Packed. Hundreds of depots may each have many small messages waiting. */
+  private static final int LATE_BYTES_A_ROUND = 16 << 10;
+
+  /** What a message counts as, beside its bytes. */
+  private static final int BYTES_A_MESSAGE = 256;
 
   /** A change of pace is a message to every depot that waits. */
   private static final long REVIEW_MILLIS = 20;
@@ -224,19 +231,17 @@ final class DepotIntake {
           evaluations.arrangements().census().bytes()
               + evaluations.all().stream().mapToLong(Evaluation::weighedBytes).sum();
     }
-    boolean took = false;
-    for (boolean data = false; !data && hasRoom(maxBacklog / 2); took = true) {
-      Optional<Depot> next = oldestFirst.next(late, stateBytes, now());
-      if (next.isEmpty()) {
-        break;
-      }
-      data = pass(next.get());
+    long bytes = 0;
+    while (bytes < LATE_BYTES_A_ROUND
+        && hasRoom(maxBacklog / 2)
+        && oldestFirst.next(late, stateBytes, now()).orElse(null) instanceof Depot next) {
+      bytes += BYTES_A_MESSAGE + pass(next);
     }
-    return took;
+    return bytes > 0;
   }
 
-  /** Passes the depot's first message on, and says whether it had data. */
-  private boolean pass(Depot depot) {
+  /** Passes the depot's first message on, and returns its bytes of data. */
+  private int pass(Depot depot) {
     FlowQueue.Message message = depot.queue.remove(now());
     try {
       frontier.receive(message.from(), message.body());
@@ -246,11 +251,9 @@ final class DepotIntake {
     blocked.remove(depot);
     file(depot);
 
-    if (message.body() instanceof Forward.Data data) {
-      uncountedBytes += data.body().length;
-      return true;
-    }
-    return false;
+    int bytes = message.body() instanceof Forward.Data data ? data.body().length : 0;
+    uncountedBytes += bytes;
+    return bytes;
   }
 
   private void file(Depot depot) {
@@ -284,7 +287,9 @@ final class DepotIntake {
       if (isLive(program)) {
         // The live depots must not wait until a program has rested from its history.
         backlog +=
-            evaluations.isCatchingUp(program) ? evaluation.queuedTuples() : evaluation.backlog();
+            evaluations.isCatchingUp(program)
+                ? Math.min(evaluation.queuedTuples(), evaluation.depotBacklog())
+                : evaluation.depotBacklog();
       }
     }
   }
@@ -299,8 +304,9 @@ final class DepotIntake {
 
   private void review() {
     reviewedAt = now();
-    if (budgets.review(
-        blocked.stream().mapToLong(depot -> depot.queue.waitedMillis(now())).max().orElse(0))) {
+    long waitedMillis =
+        blocked.stream().mapToLong(depot -> depot.queue.waitedMillis(now())).max().orElse(0);
+    if (budgets.review(waitedMillis, !hasRoom(late.isEmpty() ? maxBacklog : maxBacklog / 2))) {
       turn.within(0);
     }
     if (budgets.needsReview()) {

@@ -67,6 +67,7 @@ final class Evaluation implements InputOwner {
   private List<Item.Derived> unsent = new ArrayList<>();
   private long backlog;
   private long ballast;
+  private long depotBacklog;
   private long weighAt;
   private long weighedBytes;
   private long ceiling = Time.FOR_EVER;
@@ -189,7 +190,9 @@ final class Evaluation implements InputOwner {
   void take(Item.Derived item) {
     Send send = planned.send(item.stage(), item.send());
     count(item.tuple().values());
-    bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
+    if (item.stage() == 0) {
+      countFromDepot(item.tuple().values());
+    }
     requireNonNull(stages.get(TallyStage.targetOf(send)))
         .engine()
         .receive(send.relation(), item.tuple());
@@ -198,7 +201,12 @@ final class Evaluation implements InputOwner {
   @Override
   public void handed(byte[] values) {
     count(values);
+    countFromDepot(values);
+  }
+
+  private void countFromDepot(byte[] values) {
     bytesFromDepots += values.length;
+    depotBacklog += 1 + values.length / BYTES_A_TUPLE;
   }
 
   private void count(byte[] values) {
@@ -335,6 +343,7 @@ final class Evaluation implements InputOwner {
       workAtRest = leash.work();
       backlog = 0;
       ballast = 0;
+      depotBacklog = 0;
     }
     // More steps under the same cut let the later stages count on more of it.
     finishedMore |= ticks.stepsAheadOfLaterStages();
@@ -414,6 +423,11 @@ final class Evaluation implements InputOwner {
   /** About how many of those its engines have yet to look at. */
   long queuedTuples() {
     return Math.min(backlog(), queuedBytes() / BYTES_A_TUPLE);
+  }
+
+  /** The part of its {@link #backlog} that depots have sent, and so can hold back. */
+  long depotBacklog() {
+    return depotBacklog;
   }
 
   Leash leash() {

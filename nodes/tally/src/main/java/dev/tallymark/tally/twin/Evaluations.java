@@ -464,12 +464,13 @@ final class Evaluations {
   }
 
   /**
-   * Without those that strain, which must not take the credit of the others. Memory bounds them.
+   * Without those that strain, which must not take the credit of the others. Memory bounds them. Of
+   * one that is catching up, only what it has yet to look at counts.
    */
   long backlog() {
     return backlogged.stream()
         .filter(one -> !one.leash().strains())
-        .mapToLong(Evaluation::backlog)
+        .mapToLong(one -> isCatchingUp(one.program().id()) ? one.queuedTuples() : one.backlog())
         .sum();
   }
 

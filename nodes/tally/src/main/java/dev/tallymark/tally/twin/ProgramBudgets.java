@@ -26,10 +26,12 @@ import java.util.stream.Stream;
  * on (I6). It affects time and memory, never answers.
  *
  * <p>A program is held until it next rests if it has overrun its budget of work since it last did.
- * If the twin falls behind and one author's programs are most of the backlog, those are held too. A
- * program that crowds the memory is stopped a little ahead of the slowest depot that is still
- * sending its past. It waits for one that has nothing to send, or is silent, only when there is no
- * room left, since that holds back answers which do not need that depot (I5).
+ * If the twin falls behind and one author's programs are most of the backlog, those are held too.
+ * So are a few programs that alone keep the depots waiting, however little work they are charged: a
+ * step may wait for the disk. A program that crowds the memory is stopped a little ahead of the
+ * slowest depot that is still sending its past. It waits for one that has nothing to send, or is
+ * silent, only when there is no room left, since that holds back answers which do not need that
+ * depot (I5).
  */
 final class ProgramBudgets {
   /** About half a second. */
@@ -37,6 +39,9 @@ final class ProgramBudgets {
 
   /** Live messages that have waited this long show that the twin is overloaded. */
   private static final long OVERLOAD_MILLIS = 250;
+
+  /** So long may a minority of the programs keep the depots of all from sending. */
+  private static final long OBSTRUCTION_MILLIS = 500;
 
   /** A program has this long to forget what it kept for a depot that has now caught up. */
   private static final long FORGETTING_MILLIS = 60_000;
@@ -58,6 +63,7 @@ final class ProgramBudgets {
   /** Until this time the programs that were restored count as delayed, as they may have been. */
   private long restoredAreDelayedUntil;
 
+  private long obstructedSince = Long.MAX_VALUE;
   private Pace pace = Pace.FREE;
 
   ProgramBudgets(
@@ -75,8 +81,9 @@ final class ProgramBudgets {
    * Says whether the terms have changed.
    *
    * @param waitedMillis how long the oldest message of a live depot has waited for room
+   * @param lacksRoom whether the programs have too much from the depots to take more
    */
-  boolean review(long waitedMillis) {
+  boolean review(long waitedMillis, boolean lacksRoom) {
     held.removeIf(program -> evaluations.get(program).map(Evaluation::hasRested).orElse(true));
     List<Evaluation> busy =
         evaluations.awake().flatMap(program -> evaluations.get(program).stream()).toList();
@@ -84,6 +91,7 @@ final class ProgramBudgets {
     if (waitedMillis > OVERLOAD_MILLIS) {
       holdDominantAuthor(busy);
     }
+    holdObstructors(lacksRoom ? busy : List.of());
     var stops = new TreeMap<Long, Long>();
     var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
     withoutRoom.clear();
@@ -231,6 +239,19 @@ final class ProgramBudgets {
             busy.stream().filter(one -> isBy(author, one) && one.backlog() > 0).forEach(this::hold);
           }
         });
+  }
+
+  private void holdObstructors(List<Evaluation> suspects) {
+    List<Evaluation> fed =
+        suspects.stream()
+            .filter(one -> one.depotBacklog() > 0 && !isHeld(one.program().id()))
+            .toList();
+    long now = clock.steadyMillis();
+    boolean areFew = !fed.isEmpty() && 2 * fed.size() <= evaluations.all().size();
+    obstructedSince = areFew ? Math.min(obstructedSince, now) : Long.MAX_VALUE;
+    if (now - OBSTRUCTION_MILLIS > obstructedSince) {
+      fed.forEach(this::hold);
+    }
   }
 
   private static boolean isBy(String author, Evaluation evaluation) {
