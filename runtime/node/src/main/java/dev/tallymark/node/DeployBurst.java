@@ -87,7 +87,9 @@ public final class DeployBurst {
     if (!isCrowd() || passMillis < limits.shortestGapMillis) {
       return Long.MIN_VALUE;
     }
-    long period = Math.min(MOST_PASSES_WAITED * passMillis, limits.longestWaitMillis);
+    // A short pass is cheap to repeat, and nobody expects to wait long for it.
+    long passes = Math.min(passMillis / limits.shortestGapMillis, MOST_PASSES_WAITED);
+    long period = Math.min(passes * passMillis, limits.longestWaitMillis);
     long periodEnd = beganAt + (Math.max(0, wantedAt - beganAt) / period + 1) * period;
     return Math.min(endsAt(passMillis), periodEnd);
   }

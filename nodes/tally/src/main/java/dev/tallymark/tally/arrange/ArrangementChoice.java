@@ -5,9 +5,11 @@ import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.RowSelection.Filter;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +38,9 @@ final class ArrangementChoice {
   /** Once a stream and key has so many arrangements, any backfill is better than one more. */
   private static final int MANY = 6;
 
+  /** One that lacks more than this may have been restored in the middle of its first backfill. */
+  private static final long LONGEST_LAPSE_MILLIS = 3_600_000;
+
   private final ArrangementStore store;
   private final RowIntake intake;
   private final Gathering gathering;
@@ -62,7 +67,8 @@ final class ArrangementChoice {
   private Optional<SharedArrangement> existing(
       List<SharedArrangement> kin, ArrangedRead read, Filter filter) {
     long since = filter.since();
-    Set<Long> behind = intake.backfilling();
+    Set<Long> behind = new HashSet<>(intake.backfilling());
+    kin.stream().filter(this::hasOnlyFallenBehind).forEach(one -> behind.remove(one.id));
     return kin.stream()
         .filter(one -> one.suits(read, filter.equalities()))
         .filter(one -> one.floorFor(filter.equalities()) <= since)
@@ -77,6 +83,14 @@ final class ArrangementChoice {
         .min(
             Comparator.comparing((SharedArrangement one) -> behind.contains(one.id))
                 .thenComparing(Succession.preferenceFor(filter.equalities())));
+  }
+
+  /** A twin that cannot keep up with its rows is not helped by a second copy of them. */
+  private boolean hasOnlyFallenBehind(SharedArrangement one) {
+    return one.hasCaughtUp
+        && one.cut instanceof Cut cut
+        && Saturating.subtract(intake.present(), cut.through(one.spec().stream()))
+            < LONGEST_LAPSE_MILLIS;
   }
 
   /**

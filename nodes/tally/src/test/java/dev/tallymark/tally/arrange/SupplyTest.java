@@ -13,6 +13,7 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.DeployBurst;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
@@ -23,6 +24,7 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowSelection;
 import dev.tallymark.seal.Cut;
@@ -33,7 +35,10 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.exchange.Mostly;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** When arrangements are ordered, merged and purged, behind one depot with a long log. */
@@ -99,6 +104,43 @@ class SupplyTest {
       pass(n < 40 ? 0 : 500);
       assertThat(ordered()).hasSize(n < 399 ? 0 : 1);
     }
+  }
+
+  @Test
+  void overLittleHistoryACrowdKeepsNobodyWaitingForASecond() {
+    var burst = new DeployBurst(host.clock(), DeployBurst.Limits.DEFAULT);
+    long start = host.clock().steadyMillis();
+    IntStream.range(0, 100).forEach(_ -> burst.noteDeploy());
+
+    assertThat(burst.crowdHoldsUntil(start, 500)).isBetween(start + 1, start + 1_000);
+  }
+
+  @Test
+  void anArrangementThatHasOnlyFallenBehindIsNotOrderedASecondTime() throws IOException {
+    add("", 24, 0);
+    pass(5_000);
+    long id = ordered().getFirst().id();
+    Reach left = intake.coverage(DEPOT).of(id);
+    long later = PRESENT + HOUR / 10;
+    var end = new Reach(++position, 0, List.of(new Mark(later, 20_000_000)), later, List.of());
+    var stranded = new RowClaim(new TreeMap<>(Map.of(id, left)), List.of(id));
+    intake.sealed(
+        DEPOT,
+        new DepotClaim(
+            Coverage.level(end),
+            0,
+            false,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            stranded),
+        0);
+
+    add("", 24, later);
+
+    assertThat(arrangements.census().arrangements()).isOne();
   }
 
   @Test
