@@ -249,11 +249,11 @@ paths:
       operationId: listPrograms
       tags: [programs]
       summary: 'List the programs'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       responses:
         '200':
           description: 'By name.'
-          content: {application/json: {schema: {type: object, required: [programs], properties: {programs: {type: array, items: {$ref: '#/components/schemas/ProgramSummary'}}}}}}
+          content: {application/json: {schema: {type: object, required: [programs], properties: {programs: {type: array, items: {anyOf: [{$ref: '#/components/schemas/ProgramSummary'}, {$ref: '#/components/schemas/WithheldProgram'}]}}}}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}:
     put:
@@ -264,6 +264,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: readers, in: query, description: 'The groups that may read it, with commas between them.', schema: {type: string}}
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
         - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: replace, in: query, description: 'Makes it a new version of the program of that name, from `start` on: by default the earliest time that no subscriber has passed.', schema: {type: boolean}}
@@ -292,7 +293,7 @@ paths:
       operationId: getProgram
       tags: [programs]
       summary: 'A program, its analysis and its meters'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: brief, in: query, description: 'Gives only its entry in the list of programs.', schema: {type: boolean}}
@@ -363,7 +364,7 @@ paths:
       operationId: listVersions
       tags: [programs]
       summary: 'The versions of a program, oldest first'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
@@ -397,6 +398,85 @@ paths:
         '422': {$ref: '#/components/responses/Problem', description: 'Facts that it reads have expired.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         '428': {$ref: '#/components/responses/Precondition', description: 'The name has held another program, so deleting or replacing this one takes `If-Match`.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/readers:
+    get:
+      operationId: getReaders
+      tags: [tokens]
+      summary: 'Who may read a program'
+      description: Takes a reader's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'The groups that may read it.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Restriction'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'Nothing has this name.'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: setReaders
+      tags: [tokens]
+      summary: 'Restrict a program to groups, or open it'
+      description: Takes its author's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [groups], properties: {groups: {$ref: '#/components/schemas/Groups'}}}}}
+      responses:
+        '200':
+          description: 'The groups that may read it.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Restriction'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'Nothing has this name.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/grants:
+    get:
+      operationId: listGrants
+      tags: [tokens]
+      summary: 'The streams and static relations that are restricted'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'By name.'
+          content: {application/json: {schema: {type: object, required: [grants], properties: {grants: {type: array, items: {$ref: '#/components/schemas/Restriction'}}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/grants/{name}:
+    get:
+      operationId: getGrant
+      tags: [tokens]
+      summary: 'Who may read a stream or a static relation'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'The groups that may read it.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Restriction'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'Nothing has this name.'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: setGrant
+      tags: [tokens]
+      summary: 'Restrict a stream or a static relation to groups, or open it'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IfMatch'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [groups], properties: {groups: {$ref: '#/components/schemas/Groups'}}}}}
+      responses:
+        '200':
+          description: 'The groups that may read it.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Restriction'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'Nothing has this name.'}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/modules:
     get:
@@ -507,7 +587,7 @@ paths:
       operationId: subscribe
       tags: [programs]
       summary: 'All answers so far, and then each new one'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: relation, in: query, description: 'Only this output.', schema: {type: string}}
@@ -524,7 +604,7 @@ paths:
       operationId: waiting
       tags: [programs]
       summary: 'Who holds its answers back'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
@@ -538,7 +618,7 @@ paths:
       operationId: held
       tags: [programs]
       summary: 'What would be answers, but for the depots that are behind'
-      description: Takes an analyst's token. Nothing in it is final.
+      description: Takes a reader's or an analyst's token. Nothing in it is final.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
@@ -553,7 +633,7 @@ paths:
       operationId: pageOfAnswers
       tags: [programs]
       summary: 'One page of the answers so far'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: relation, in: query, description: 'Only this output.', schema: {type: string}}
@@ -613,7 +693,7 @@ paths:
       operationId: evidence
       tags: [programs]
       summary: 'The evidence for an answer'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
@@ -732,7 +812,7 @@ paths:
       operationId: costs
       tags: [fleet]
       summary: 'Each program''s progress and cost'
-      description: Takes an analyst's token.
+      description: Takes a reader's or an analyst's token.
       responses:
         '200':
           description: 'As this node sees it.'
@@ -1086,6 +1166,23 @@ components:
         module: {type: string, description: 'The line is in this module, and there is no start or end.'}
         start: {type: integer, format: int64}
         end: {type: integer, format: int64}
+    Groups:
+      description: 'The groups that may read something. Null is everybody.'
+      type: [array, 'null']
+      items: {type: string}
+    Restriction:
+      type: object
+      required: [name, groups]
+      properties:
+        name: {type: string}
+        groups: {$ref: '#/components/schemas/Groups'}
+    WithheldProgram:
+      description: 'A program that the caller may not read.'
+      type: object
+      required: [name, author]
+      properties:
+        name: {type: string}
+        author: {type: string}
     Imports:
       description: 'The version of each module that a program was deployed with.'
       type: object
@@ -1167,6 +1264,7 @@ components:
         resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
+        readers: {$ref: '#/components/schemas/Groups'}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
         imports: {$ref: '#/components/schemas/Imports'}
@@ -1204,6 +1302,7 @@ components:
         resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
+        readers: {$ref: '#/components/schemas/Groups'}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
         imports: {$ref: '#/components/schemas/Imports'}
@@ -1373,17 +1472,18 @@ components:
       required: [name, role, expires]
       properties:
         name: {type: string}
-        role: {enum: [admin, analyst, monitor, scanner, depot]}
+        role: {enum: [admin, analyst, reader, monitor, scanner, depot]}
+        groups: {type: array, items: {type: string}}
         expires: {$ref: '#/components/schemas/TimeOrNull'}
         depot: {type: string}
         id: {type: string}
         token: {type: string, description: 'Only when it is issued.'}
     StreamClose:
       type: object
-      required: [through, count, since]
+      required: [through, since]
       properties:
         through: {$ref: '#/components/schemas/TimeOrNull'}
-        count: {type: integer, format: int64}
+        count: {type: integer, format: int64, description: 'Absent if the caller may not read the stream.'}
         since: {$ref: '#/components/schemas/Time'}
     Depot:
       description: 'Only /v1/fleet gives those from `closes` on.'
@@ -1565,6 +1665,7 @@ components:
         resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
+        readers: {$ref: '#/components/schemas/Groups'}
         priority: {$ref: '#/components/schemas/Priority'}
         local_work: {$ref: '#/components/schemas/LocalWork'}
         imports: {$ref: '#/components/schemas/Imports'}
@@ -1758,7 +1859,7 @@ components:
       required: [now, programs]
       properties:
         now: {$ref: '#/components/schemas/Time'}
-        programs: {type: array, items: {$ref: '#/components/schemas/ProgramCost'}}
+        programs: {type: array, items: {anyOf: [{$ref: '#/components/schemas/ProgramCost'}, {$ref: '#/components/schemas/WithheldProgram'}]}}
     NewDepot:
       type: object
       required: [nodes, token_hash]
@@ -1770,6 +1871,7 @@ components:
       required: [name, role]
       properties:
         name: {type: string}
-        role: {enum: [admin, analyst, monitor, scanner, depot]}
+        role: {enum: [admin, analyst, reader, monitor, scanner, depot]}
+        groups: {type: array, items: {type: string}}
         depot: {type: string}
         expires: {type: [integer, string, 'null'], description: 'Null is never. The default is 90 days.'}

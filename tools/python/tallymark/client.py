@@ -1,5 +1,7 @@
 """The calls of an analyst, at whichever tally node answers."""
 
+from __future__ import annotations
+
 import collections
 import contextlib
 import copy
@@ -13,6 +15,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import warnings
+from collections.abc import Iterable
 from typing import Any
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
@@ -124,9 +127,11 @@ class Client:
         urls = [node["url"] for node in cluster["nodes"] if node["role"] == "tally"]
         return cls(urls, cluster["analyst_token"], cluster.get("authority"))
 
-    def deploy(self, name, source, start=None, since=None, priority=None):
-        """Starts a program, and returns its analysis."""
+    def deploy(self, name, source, start=None, since=None, priority=None, readers=None):
+        """Starts a program, and returns its analysis. `readers` is as for `set_readers`."""
         query = {"start": _millis(start), "since": _millis(since), "priority": priority}
+        if readers is not None:
+            query["readers"] = _groups(readers) or ""
         return self._call("PUT", _program(name), query, source)
 
     def delete(self, name):
@@ -136,6 +141,20 @@ class Client:
             # An attempt whose reply was lost may have deleted it.
             if refusal.status != 404:
                 raise
+
+    def set_readers(self, name: str, groups: Iterable[str] | None) -> None:
+        """Lets only these groups, its author and admins read a program. None opens it to all."""
+        self._call("PUT", _program(name) + "/readers", None, json.dumps({"groups": _groups(groups)}),
+                   tagged=_program(name))
+
+    def grant(self, relation: str, groups: Iterable[str] | None) -> None:
+        """The same for a stream or a static relation, and for all that reads it. For an admin."""
+        path = "/v1/grants/" + urllib.parse.quote(relation, safe="")
+        self._call("PUT", path, None, json.dumps({"groups": _groups(groups)}))
+
+    def grants(self) -> dict[str, list[str]]:
+        """The groups that may read each stream or static relation that is restricted."""
+        return {one["name"]: one["groups"] for one in self._call("GET", "/v1/grants")["grants"]}
 
     def put_module(self, name: str, source: str) -> Any:
         """Stores a module, or its next version. Programs keep the one they have until they are replaced."""
@@ -273,12 +292,12 @@ class Client:
             if watchful or not rhythm.steady:
                 self._urls.rotate(-1)
 
-    def _call(self, method, path, query=None, body=None, timeout=SILENCE_SECONDS):
+    def _call(self, method, path, query=None, body=None, timeout=SILENCE_SECONDS, tagged=None):
         def read(reply):
             with reply:
                 return json.loads(reply.read() or "null")
 
-        condition = self._condition(path, timeout) if method in ("PUT", "DELETE") else {}
+        condition = self._condition(tagged or path, timeout) if method in ("PUT", "DELETE") else {}
         return self._open(method, path, query, body, lambda url: condition, timeout, read)
 
     def _condition(self, program: str, timeout: float) -> dict[str, str]:
@@ -467,6 +486,10 @@ def _program(name):
 
 def _module(name: str) -> str:
     return "/v1/modules/" + urllib.parse.quote(name, safe="")
+
+
+def _groups(groups: Iterable[str] | None) -> list[str] | None:
+    return None if groups is None else [groups] if isinstance(groups, str) else list(groups)
 
 
 def _millis(moment):

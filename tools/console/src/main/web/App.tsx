@@ -1,7 +1,7 @@
 import { Eye, Hourglass, LogOut, PenLine, Server } from "lucide-react";
 import { lazy, Suspense } from "react";
 import { Link, Redirect, Route, Switch, useLocation } from "wouter";
-import { useMe } from "./api/queries";
+import { useIsReader, useMe } from "./api/queries";
 import { signOut, useToken } from "./api/session";
 import logo from "./logo.svg";
 import { Operate } from "./operate/Operate";
@@ -28,6 +28,7 @@ export function App() {
 function SignedIn() {
   const me = useMe();
   const [location] = useLocation();
+  const pages = useIsReader() ? PAGES.filter(({ path }) => path === "/watch") : PAGES;
   return (
     <div className="app">
       <header className="top">
@@ -35,7 +36,7 @@ function SignedIn() {
           <img src={logo} alt="" /> Tallymark
         </span>
         <nav>
-          {PAGES.map(({ path, title, Icon }) => (
+          {pages.map(({ path, title, Icon }) => (
             <Link
               key={path}
               href={path}

@@ -345,6 +345,18 @@ describe.skipIf(hasTls)("an analyst, with a real fleet", () => {
     await call("DELETE", url);
   });
 
+  test("restricts the program to a group", async () => {
+    await page.getByRole("button", { name: /^Who may read/ }).click();
+    await page.getByLabel("Restrict it").check();
+    await page.getByLabel("Groups, one on each line").fill("finance");
+    await shoot(page, "readers");
+    await click("button", "Save");
+    await page
+      .getByRole("button", { name: /^Who may read/ })
+      .getByText("finance")
+      .waitFor();
+  });
+
   test("deletes the program", async () => {
     await click("button", "Delete");
     await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();

@@ -17,7 +17,8 @@ export class Problem extends Error {
 }
 
 /** The calls that change a program. The first group is the program's own path. */
-const PROGRAM_CHANGE = /^(programs\/[^/?]+)(\/priority|\/resume|\/versions\/\d+\/restore)?(\?|$)/;
+const PROGRAM_CHANGE =
+  /^(programs\/[^/?]+)(\/priority|\/readers|\/resume|\/versions\/\d+\/restore)?(\?|$)/;
 
 /**
  * A change says which state it means, so that it undoes nothing if it arrives late. A screen that
@@ -33,7 +34,7 @@ export async function request(path: string, init: RequestInit): Promise<Response
 }
 
 function pathOfTag(change: string): string | undefined {
-  if (change.startsWith("modules/")) return change;
+  if (/^(modules|grants)\//.test(change)) return change;
   const program = PROGRAM_CHANGE.exec(change)?.[1];
   return program && `${program}?brief=true`;
 }

@@ -13,8 +13,10 @@ import type {
   Program,
   ProgramDetail,
   Relation,
+  Restriction,
   Schema,
   Waiting,
+  Withheld,
 } from "./types";
 
 // A tab that is hidden does not poll.
@@ -43,8 +45,10 @@ export const useMe = () =>
     staleTime: Infinity,
     queryFn: async () => {
       const me = await json<Me>("me");
-      if (me.role !== "analyst" && me.role !== "admin")
-        signOut(`That is a ${me.role}'s token. The console takes an analyst's or an admin's.`);
+      if (!["reader", "analyst", "admin"].includes(me.role))
+        signOut(
+          `That is a ${me.role}'s token. The console takes a reader's, an analyst's or an admin's.`,
+        );
       return me;
     },
   });
@@ -64,13 +68,24 @@ export const refreshModules = () =>
 export const useFleet = () =>
   useQuery({ ...get<Fleet>("fleet"), refetchInterval: POLL_MS, staleTime: 1_000 });
 
+const PROGRAMS = {
+  ...get<{ programs: (Program | Withheld)[] }>("fleet/programs"),
+  refetchInterval: POLL_MS,
+  staleTime: 1_000,
+};
+
+/** Those that the caller may read. */
 export const usePrograms = () =>
-  useQuery({
-    ...get<{ programs: Program[] }>("fleet/programs"),
-    select: (reply) => reply.programs,
-    refetchInterval: POLL_MS,
-    staleTime: 1_000,
-  });
+  useQuery({ ...PROGRAMS, select: (reply) => reply.programs.filter((one) => "id" in one) });
+
+/** The program with this name, if it runs and the caller may not read it. */
+export const useWithheld = (name: string) =>
+  useQuery(PROGRAMS).data?.programs.find((one) => one.name === name && !("id" in one));
+
+export const useIsReader = () => useMe().data?.role === "reader";
+
+export const useGrants = () =>
+  useQuery({ ...get<{ grants: Restriction[] }>("grants"), select: (reply) => reply.grants });
 
 export const refreshPrograms = () => cache.refetchQueries({ queryKey: ["fleet/programs"] });
 

@@ -10,7 +10,7 @@ export type Schema = {
   clock: "wall" | "manual";
   close_allowance_ms?: number;
   streams: (Relation & { late: boolean; late_ms?: number })[];
-  statics: (Relation & { rows: number })[];
+  statics: (Relation & { rows?: number })[];
   types: Record<string, string>;
 };
 export type ModuleSummary = { name: string; version: number; author: string };
@@ -100,7 +100,7 @@ export type Trial = {
   stopped?: string;
 };
 
-export type Close = { through: number | null; count: number; since: number };
+export type Close = { through: number | null; count?: number; since: number };
 export type Depot = {
   depot: string;
   epoch: number;
@@ -165,9 +165,13 @@ export type Program = {
   since: number;
   through: number | null;
   answers: number;
+  readers?: string[] | null;
   suspended?: string;
   cost?: Cost;
 };
+/** A program that the caller may not read. */
+export type Withheld = { name: string; author: string };
+export type Restriction = { name: string; groups: string[] | null };
 export type Estimate = {
   memory_bytes: number;
   shared_bytes: number;

@@ -18,7 +18,7 @@ const TONES = {
 } as const;
 
 const factsOf = (depot: Depot) =>
-  Object.values(depot.closes ?? {}).reduce((sum, close) => sum + close.count, 0);
+  Object.values(depot.closes ?? {}).reduce((sum, close) => sum + (close.count ?? 0), 0);
 const lateOf = (depot: Depot) => depot.late_facts ?? 0;
 
 const DEPOTS: TableColumn<Depot>[] = [

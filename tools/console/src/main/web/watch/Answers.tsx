@@ -1,4 +1,4 @@
-import { ChartColumn, Hourglass, ListTree, Pause, Play, Stamp, Zap } from "lucide-react";
+import { ChartColumn, Hourglass, Pause, Play, Stamp, Zap } from "lucide-react";
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
@@ -10,7 +10,7 @@ import { rowColumns } from "../ui/rowColumns";
 import { Empty, Loading, Notice, Prose } from "../ui/States";
 import { Table, type TableColumn } from "../ui/Table";
 import { HeldBackNotice } from "../why/Holders";
-import { Explain } from "./Explain";
+import { Explain, ExplainButton } from "./Explain";
 import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
 import { rowFilter } from "./filter";
 import { Seal } from "./Seal";
@@ -131,9 +131,7 @@ function Output({ program, relation }: { program: Program; relation: Relation })
           {some(rows.length, "answer")}
           {through !== null && ` · complete through ${time(through)}`}
         </span>
-        <button onClick={() => setExplained({})}>
-          <ListTree /> Why not…?
-        </button>
+        <ExplainButton onClick={() => setExplained({})}>Why not…?</ExplainButton>
         {relation.columns.some(({ type }) => type === "time") && (
           <button aria-pressed={charted} onClick={() => setCharted(!charted)}>
             <ChartColumn /> Chart

@@ -1,3 +1,4 @@
+import { ListTree } from "lucide-react";
 import { useMutation } from "@tanstack/react-query";
 import { useEffect, useState } from "react";
 import { parseExactly } from "../api/exact";
@@ -7,6 +8,7 @@ import { cell, listed, need, time } from "../format";
 import { parseSymbol, timeParameter } from "../typed";
 import { Badge, Dialog } from "../ui/Bits";
 import { Loading, Notice, type Tone } from "../ui/States";
+import { useIsReader } from "../api/queries";
 
 const VERDICTS: Record<Explanation["verdict"], [Tone, string]> = {
   derived: ["good", "These rules and facts give it."],
@@ -31,6 +33,14 @@ function valueOf(text: string, type: string): string {
   const typed = type === "time" ? timeParameter(text) : text;
   return /^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(typed) ? typed : JSON.stringify(typed);
 }
+
+/** A reader may not ask why. */
+export const ExplainButton = (props: { onClick: () => void; children: string }) =>
+  !useIsReader() && (
+    <button onClick={props.onClick}>
+      <ListTree /> {props.children}
+    </button>
+  );
 
 /** Explains `row`, or with none, a row that the reader describes. */
 export function Explain(props: {

@@ -1,4 +1,4 @@
-import { ListTree, Stamp, X } from "lucide-react";
+import { Stamp, X } from "lucide-react";
 import { Fragment, useState } from "react";
 import { useSeal } from "../api/queries";
 import type { Answer, Mark, Relation } from "../api/types";
@@ -6,6 +6,7 @@ import { cell, count, need, some, time } from "../format";
 import { Badge, Filter, matcher } from "../ui/Bits";
 import { Loaded } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
+import { ExplainButton } from "./Explain";
 
 const COLUMNS: TableColumn<Mark>[] = [
   { title: "Depot", width: 75, cell: (mark) => mark.depot, sortBy: (mark) => mark.depot },
@@ -45,9 +46,7 @@ export function Seal({
         <span className="grow">
           <Badge tone="good">final</Badge>
         </span>
-        <button onClick={onExplain}>
-          <ListTree /> Why?
-        </button>
+        <ExplainButton onClick={onExplain}>Why?</ExplainButton>
         <button className="quiet" aria-label="Close the seal" onClick={onClose}>
           <X />
         </button>

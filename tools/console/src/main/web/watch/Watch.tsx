@@ -1,7 +1,7 @@
-import { Eye, Hourglass, PenLine, SearchX } from "lucide-react";
+import { Eye, Hourglass, Lock, PenLine, SearchX } from "lucide-react";
 import { useMemo, useState } from "react";
 import { Link, Redirect, useLocation } from "wouter";
-import { useOutputs, usePrograms } from "../api/queries";
+import { useIsReader, useOutputs, usePrograms, useWithheld } from "../api/queries";
 import type { Program } from "../api/types";
 import { roughly, time } from "../format";
 import { Badge, Filter, matcher } from "../ui/Bits";
@@ -9,6 +9,7 @@ import { Empty, Loaded } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { ChangePriority, Remove, Suspension } from "./Actions";
 import { Answers } from "./Answers";
+import { Readers } from "./Readers";
 import { Versions } from "./Versions";
 
 const COLUMNS: TableColumn<Program>[] = [
@@ -23,11 +24,12 @@ const COLUMNS: TableColumn<Program>[] = [
 ];
 
 export function Watch({ name }: { name?: string }) {
+  const withheld = useWithheld(name ?? "");
   return (
     <Loaded query={usePrograms()}>
       {(programs) => {
         const program = programs.find((one) => one.name === name);
-        if (programs.length === 0) return <NoPrograms />;
+        if (programs.length === 0 && !withheld) return <NoPrograms />;
         if (!name) return <Redirect to={`/watch/${programs[0]!.name}`} replace />;
         return (
           <div className="watch">
@@ -44,20 +46,30 @@ export function Watch({ name }: { name?: string }) {
   );
 }
 
-export const NoPrograms = () => (
-  <Empty icon={Eye} title="No program runs yet">
-    <p>Deploy one, and its answers appear here as they become final.</p>
-    <Link className="button primary" href="/write">
-      Write a program
-    </Link>
-  </Empty>
-);
+export const NoPrograms = () =>
+  useIsReader() ? (
+    <Empty icon={Eye} title="No program runs that you may read" />
+  ) : (
+    <Empty icon={Eye} title="No program runs yet">
+      <p>Deploy one, and its answers appear here as they become final.</p>
+      <Link className="button primary" href="/write">
+        Write a program
+      </Link>
+    </Empty>
+  );
 
-export const NoSuchProgram = ({ name }: { name: string }) => (
-  <Empty icon={SearchX} title={`There is no program “${name}”`}>
-    <p>It may have been deleted.</p>
-  </Empty>
-);
+export function NoSuchProgram({ name }: { name: string }) {
+  const withheld = useWithheld(name);
+  return withheld ? (
+    <Empty icon={Lock} title={`“${name}” is restricted`}>
+      <p>Ask {withheld.author}, or the admin.</p>
+    </Empty>
+  ) : (
+    <Empty icon={SearchX} title={`There is no program “${name}”`}>
+      <p>It may have been deleted.</p>
+    </Empty>
+  );
+}
 
 function ProgramList({ programs, name }: { programs: Program[]; name: string }) {
   const [filter, setFilter] = useState("");
@@ -86,6 +98,7 @@ function ProgramList({ programs, name }: { programs: Program[]; name: string }) 
 
 function Watched({ program }: { program: Program }) {
   const outputs = useOutputs(program);
+  const isReader = useIsReader();
   return (
     <section className="pane">
       <div className="toolbar title">
@@ -98,12 +111,17 @@ function Watched({ program }: { program: Program }) {
           {program.since !== 0 && ` on facts since ${time(program.since)}`}
         </span>
         <ChangePriority program={program} />
-        <Link className="button" href={`/why/${program.name}`}>
-          <Hourglass /> Why not yet?
-        </Link>
-        <Link className="button" href={`/write/${program.name}`}>
-          <PenLine /> Open a copy
-        </Link>
+        {!isReader && (
+          <>
+            <Link className="button" href={`/why/${program.name}`}>
+              <Hourglass /> Why not yet?
+            </Link>
+            <Link className="button" href={`/write/${program.name}`}>
+              <PenLine /> Open a copy
+            </Link>
+          </>
+        )}
+        <Readers program={program} />
         <Versions program={program} />
         <Remove program={program} />
       </div>

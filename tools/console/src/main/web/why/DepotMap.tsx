@@ -132,7 +132,12 @@ function Closes({ depot, onClose }: { depot: Depot; onClose: () => void }) {
       width: 190,
       cell: (close) => <span title={`Since ${moment(close.since)}`}>{time(close.through)}</span>,
     },
-    { title: "Facts", width: 95, numeric: true, cell: (close) => count(close.count) },
+    {
+      title: "Facts",
+      width: 95,
+      numeric: true,
+      cell: (close) => (close.count === undefined ? "restricted" : count(close.count)),
+    },
   ];
   return (
     <>

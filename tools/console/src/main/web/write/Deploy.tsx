@@ -32,6 +32,7 @@ export function Deploy({
 }) {
   const [name, setName] = useState(original?.name ?? Object.keys(analysis.outputs)[0] ?? "");
   const [start, setStart] = useState("");
+  const [readers, setReaders] = useState("");
   const [options, setOptions] = useState<Options>({});
   const programs = usePrograms();
   const running = programs.data?.find((one) => one.name === name);
@@ -49,6 +50,7 @@ export function Deploy({
     Object.entries({
       ...options,
       start: timeParameter(start),
+      readers: running ? "" : readers.trim(),
       since: timeParameter(options.since ?? ""),
       priority: running || priority === "normal" ? "" : priority,
     }).filter(([, value]) => value),
@@ -126,6 +128,19 @@ export function Deploy({
         Priority
         <PrioritySelect value={priority} onChange={setPriority} />
       </label>
+      {!running && (
+        <label>
+          Readers
+          <input
+            placeholder="everybody"
+            value={readers}
+            onChange={(event) => setReaders(event.target.value)}
+          />
+          <small>
+            The groups that may read it besides you and admins, with commas between them.
+          </small>
+        </label>
+      )}
       <DeployOptions advice={deploy.error?.message ?? ""} options={options} onChange={setOptions} />
       <ul>
         {Object.entries(analysis.outputs).map(([output, { coordination }]) => (

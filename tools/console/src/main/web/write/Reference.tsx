@@ -1,6 +1,7 @@
 import type { Accepted, Relation, Schema } from "../api/types";
 import { duration, some } from "../format";
 import { Badge } from "../ui/Bits";
+import { Grant } from "../watch/Readers";
 import { moduleOf, placeOf, rulesOf, verdictOf } from "./verdicts";
 
 const ROLES = {
@@ -79,7 +80,11 @@ export function SchemaPanel({ schema }: { schema: Schema }) {
           />
         ))}
       {schema.statics.map((one) => (
-        <Declared key={one.name} relation={one} kind={`static, ${some(one.rows, "row")}`} />
+        <Declared
+          key={one.name}
+          relation={one}
+          kind={one.rows === undefined ? "static" : `static, ${some(one.rows, "row")}`}
+        />
       ))}
       <p className="muted">
         Each stream has a companion whose name ends in <code>_late</code>, with the facts that came
@@ -98,6 +103,7 @@ function Declared({ relation, kind }: { relation: Relation; kind: string }) {
     <article className="card">
       <h4>
         <code className="grow">{relation.name}</code> <Badge tone="plain">{kind}</Badge>
+        <Grant relation={relation.name} />
       </h4>
       {relation.columns.map(({ name, type, role }) => (
         <div key={name} className="column">

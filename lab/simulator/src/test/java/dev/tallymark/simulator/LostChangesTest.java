@@ -6,10 +6,13 @@ import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.LostChanges;
+import dev.tallymark.node.fleet.Restrictions;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.fleet.VersionGap;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The voters have gone back to old disks twice, and the backup is from between the two. */
@@ -46,6 +49,28 @@ class LostChangesTest {
 
     assertThat(LostChanges.of(GENESIS, backup, current).orElseThrow().changes())
         .noneMatch(Change.IssueToken.class::isInstance);
+  }
+
+  @Test
+  void whatWasRestrictedInTheGapIsRestrictedAgain() {
+    Optional<Groups> finance = Optional.of(Groups.of(List.of("finance")));
+    Optional<Groups> audit = Optional.of(Groups.of(List.of("audit")));
+    Fleet shared = after(GENESIS, new Change.AddProgram("old", "text", 0, true));
+    Fleet backup =
+        after(
+            shared,
+            new Change.SetReaders(shared.version(), finance),
+            new Change.AddProgram("new", "text", 0, true).withReaders(finance),
+            new Change.SetGrant("scan", finance),
+            new Change.SetGrant("customs", finance));
+    Fleet current = after(skip(shared, 1), new Change.SetGrant("customs", audit));
+
+    List<Change> changes = LostChanges.of(GENESIS, backup, current).orElseThrow().changes();
+    Restrictions merged = after(current, changes.toArray(Change[]::new)).revisions().restrictions();
+
+    assertThat(List.of(merged.readersOf("old"), merged.readersOf("new"), merged.grantOn("scan")))
+        .containsOnly(finance);
+    assertThat(merged.grantOn("customs")).isEqualTo(audit);
   }
 
   private static Fleet skip(Fleet last, long reign) {

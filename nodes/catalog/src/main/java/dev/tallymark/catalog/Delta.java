@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.ChangeStamps;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.node.fleet.Modules;
@@ -14,6 +15,7 @@ import dev.tallymark.node.fleet.NameFilter;
 import dev.tallymark.node.fleet.PagedMap;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.RemovedNames;
+import dev.tallymark.node.fleet.Restrictions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.RuleModule;
@@ -57,6 +59,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char FENCE = 'f';
   private static final char REMOVED_NAME = 'u';
   private static final char MODULE = 'o';
+  private static final char READERS = 'd';
+  private static final char GRANT = 'g';
   private static final char STAMP = 'x';
   private static final char USED_NAMES = 'w';
   private static final String SHARDS = "h";
@@ -199,7 +203,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
             new ChangeStamps(
                 patch(base.revisions().stamps().stamps(), STAMP, ChangeStamps.Stamp::read),
                 new NameFilter(patch(usedNames(base), USED_NAMES, NameFilter::readBlock))),
-            new Modules(patch(base.revisions().modules().byName(), MODULE, RuleModule::read))),
+            new Modules(patch(base.revisions().modules().byName(), MODULE, RuleModule::read)),
+            new Restrictions(
+                patch(restrictions(base).readers(), READERS, Groups::read),
+                patch(restrictions(base).grants(), GRANT, Groups::read))),
         membership == null ? base.membership() : Membership.read(new In(membership)));
   }
 
@@ -291,6 +298,14 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         MODULE,
         RuleModule::write,
         items);
+    compare(
+        restrictions(before).readers(),
+        restrictions(after).readers(),
+        READERS,
+        Groups::write,
+        items);
+    compare(
+        restrictions(before).grants(), restrictions(after).grants(), GRANT, Groups::write, items);
     compare(usedNames(before), usedNames(after), USED_NAMES, NameFilter::writeBlock, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
@@ -308,6 +323,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
       items.put(RETENTION, Forms.bytes(after.retention(), Retention::write));
     }
     return items;
+  }
+
+  private static Restrictions restrictions(Fleet fleet) {
+    return fleet.revisions().restrictions();
   }
 
   private static SortedMap<String, BigInteger> usedNames(Fleet fleet) {

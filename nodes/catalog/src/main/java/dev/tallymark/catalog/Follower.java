@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Membership;
+import dev.tallymark.node.fleet.Restrictions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Follower implements Catalog {
   private final Map<String, Long> saidAddedIn = new HashMap<>();
 
   private Map<String, Bearer> tokens;
+  private Restrictions restrictions;
   private Membership membership;
   private int likelyLeader;
   private int polled;
@@ -56,6 +58,7 @@ final class Follower implements Catalog {
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
     voters = Catalogs.voters(copy.genesis());
     tokens = copy.fleet().tokens();
+    restrictions = copy.fleet().revisions().restrictions();
     membership = copy.fleet().membership();
     copy.watch(this::changed);
     if (!tallies.isEmpty()) {
@@ -239,16 +242,15 @@ final class Follower implements Catalog {
             });
   }
 
-  /**
-   * A revocation is synced at once, so that a crash does not bring the token or the certificate
-   * back.
-   */
+  /** A revocation or a restriction is synced at once, so that a crash does not undo it. */
   private void changed(Fleet fleet) {
     if ((fleet.tokens() != tokens && !fleet.tokens().keySet().containsAll(tokens.keySet()))
+        || fleet.revisions().restrictions().mayBeStricterThan(restrictions)
         || !fleet.membership().equals(membership)) {
       host.disk().sync(() -> {});
     }
     tokens = fleet.tokens();
+    restrictions = fleet.revisions().restrictions();
     membership = fleet.membership();
     syncSoon();
   }

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.InferenceAccount;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
@@ -82,15 +83,13 @@ final class Forms {
 
   static void writeChange(Change change, Out out) {
     switch (change) {
-      case Change.AddProgram c ->
-          c.options()
-              .write(
-                  out.octet(0)
-                      .text(c.name())
-                      .text(c.source())
-                      .signed(c.since())
-                      .flag(c.exactSince())
-                      .text(c.author()));
+      case Change.AddProgram c when c.readers().isPresent() -> {
+        c.readers().get().write(out.octet(192));
+        writeAddition(c, out);
+      }
+      case Change.SetReaders c -> writeGroups(c.groups(), out.octet(193).natural(c.origin()));
+      case Change.SetGrant c -> writeGroups(c.groups(), out.octet(194).text(c.relation()));
+      case Change.AddProgram c -> writeAddition(c, out.octet(0));
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
       case Change.ResumeProgram c ->
           writeCompiled(c.compiled(), out.octet(61).natural(c.id()).natural(c.quotas()));
@@ -204,9 +203,10 @@ final class Forms {
 
   private static Change readChange(int kind, In in) {
     return switch (kind) {
-      case 0 ->
-          new Change.AddProgram(
-              in.text(), in.text(), in.signed(), in.flag(), in.text(), ProgramOptions.read(in));
+      case 0 -> readAddition(Optional.empty(), in);
+      case 192 -> readAddition(Optional.of(Groups.read(in)), in);
+      case 193 -> new Change.SetReaders(in.natural(), readGroups(in));
+      case 194 -> new Change.SetGrant(in.text(), readGroups(in));
       case 1 -> new Change.RemoveProgram(in.natural());
       case 2 -> new Change.CreateLog(in.text(), in.fixed());
       case 3 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text());
@@ -274,6 +274,24 @@ final class Forms {
       case 31 -> new Change.RevokeToken(in.text());
       default -> throw new In.Malformed("not a change");
     };
+  }
+
+  private static void writeAddition(Change.AddProgram add, Out out) {
+    out.text(add.name()).text(add.source()).signed(add.since()).flag(add.exactSince());
+    add.options().write(out.text(add.author()));
+  }
+
+  private static Change readAddition(Optional<Groups> readers, In in) {
+    return new Change.AddProgram(
+        in.text(), in.text(), in.signed(), in.flag(), in.text(), ProgramOptions.read(in), readers);
+  }
+
+  private static void writeGroups(Optional<Groups> groups, Out out) {
+    out.list(groups.stream().toList(), Groups::write);
+  }
+
+  private static Optional<Groups> readGroups(In in) {
+    return in.list(Groups::read).stream().findFirst();
   }
 
   private static Out writeIds(List<Long> ids, Out out) {

@@ -123,7 +123,7 @@ final class Ledger {
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
         case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
-        case Change.PutModule _, Change.RemoveModule _ ->
+        case Change.PutModule _, Change.RemoveModule _, Change.SetReaders _, Change.SetGrant _ ->
             Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
         case Change.SkipVersions _ -> {

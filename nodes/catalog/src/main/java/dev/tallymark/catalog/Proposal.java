@@ -36,6 +36,8 @@ record Proposal(long id, long basis, Change change, Rules rules) {
       case Change.ReleaseTwin release -> Optional.of("shard " + release.shard());
       case Change.PutModule put -> Optional.of("module " + put.name());
       case Change.RemoveModule remove -> Optional.of("module " + remove.name());
+      case Change.SetReaders set -> Optional.of("readers of " + set.origin());
+      case Change.SetGrant set -> Optional.of("grant on " + set.relation());
       case Change.Retain _ -> Optional.of("retention");
       case Change.CapDisclosures cap -> Optional.of("cap on " + cap.scope());
       case Change.RemoveProgram _,

@@ -29,6 +29,7 @@ final class Help {
               "static",
               "depot",
               "token",
+              "grant",
               "residency",
               "cap",
               "add-tally",

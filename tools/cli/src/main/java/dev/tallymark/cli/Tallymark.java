@@ -32,6 +32,7 @@ import dev.tallymark.cli.remote.IngestCommand;
 import dev.tallymark.cli.remote.ModuleCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
 import dev.tallymark.cli.remote.ResidencyCommand;
+import dev.tallymark.cli.remote.RestrictionCommands;
 import dev.tallymark.cli.remote.SchemaCommand;
 import dev.tallymark.cli.remote.SealCommand;
 import dev.tallymark.cli.remote.StaticCommand;
@@ -85,6 +86,7 @@ import picocli.CommandLine.Model.CommandSpec;
       ModuleCommand.class,
       DepotCommand.class,
       TokenCommand.class,
+      RestrictionCommands.Grant.class,
       ResidencyCommand.class,
       CapCommand.class,
       EvalCommand.class,

@@ -52,10 +52,11 @@ public final class ConditionalChange {
   private static final List<Resource> RESOURCES =
       List.of(
           new Resource(
-              "programs/([^/]+)(/priority|/resume|/versions/[^/]+/restore)?",
+              "programs/([^/]+)(/priority|/readers|/resume|/versions/[^/]+/restore)?",
               "programs/$1?brief=true",
               OnConflict.STOP),
-          new Resource("(statics/[^/]+|modules/[^/]+|retention|clock)", "$1", OnConflict.STOP),
+          new Resource(
+              "(statics/[^/]+|modules/[^/]+|grants/[^/]+|retention|clock)", "$1", OnConflict.STOP),
           new Resource("blinding/.+", "blinding", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("shards/.+", "tallies", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("(schema|tallies|depots|tokens)(/.+)?", "$1", OnConflict.GO_ON),

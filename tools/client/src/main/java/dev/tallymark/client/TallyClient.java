@@ -127,6 +127,23 @@ public final class TallyClient {
     nodes.call("PUT", path(program) + "/priority", "{\"priority\": \"" + priority + "\"}");
   }
 
+  /** Lets only these groups, its author and admins read a program. Empty opens it to all. */
+  public void setReaders(String program, Optional<List<String>> groups)
+      throws IOException, InterruptedException {
+    putGroups(path(program) + "/readers", groups);
+  }
+
+  /** The same for a stream or a static relation, and for all that reads it. For the admin. */
+  public void grant(String relation, Optional<List<String>> groups)
+      throws IOException, InterruptedException {
+    putGroups("/v1/grants/" + relation, groups);
+  }
+
+  private void putGroups(String path, Optional<List<String>> groups)
+      throws IOException, InterruptedException {
+    nodes.call("PUT", path, JsonMapper.shared().writeValueAsString(Map.of("groups", groups)));
+  }
+
   /** Has two tally nodes run a shard, and returns once the move has begun. For the admin. */
   public void place(int shard, String twin, String otherTwin)
       throws IOException, InterruptedException {

@@ -27,8 +27,7 @@ public final class Parser {
   private Parser(Source source, Findings findings) {
     this.findings = findings;
     this.source = source;
-    var named = new ListTokenSource(QualifiedNames.join(tokensOf(source.text())));
-    tokens = new CommonTokenStream(new ListTokenSource(FieldColons.split(named)));
+    tokens = new CommonTokenStream(new ListTokenSource(tokensToParse(source.text())));
     tokens.fill();
     Extrema.mark(tokens.getTokens());
     ContextualKeywords.mark(tokens.getTokens());
@@ -49,6 +48,10 @@ public final class Parser {
     return text.contains(".import")
         ? List.copyOf(QualifiedNames.imported(tokensOf(text)))
         : List.of();
+  }
+
+  static List<Token> tokensToParse(String text) {
+    return FieldColons.split(new ListTokenSource(QualifiedNames.join(tokensOf(text))));
   }
 
   // The newer streams count code points, and a span counts chars.

@@ -18,15 +18,20 @@ final class QualifiedNames {
   private QualifiedNames() {}
 
   static Set<String> imported(List<Token> tokens) {
-    var modules = new LinkedHashSet<String>();
+    return listedAfter(RulesLexer.IMPORT, tokens);
+  }
+
+  /** The names that follow each directive of this kind. */
+  static Set<String> listedAfter(int directive, List<Token> tokens) {
+    var names = new LinkedHashSet<String>();
     for (int i = 0; i < tokens.size(); i++) {
-      boolean nameFollows = tokens.get(i).getType() == RulesLexer.IMPORT;
+      boolean nameFollows = tokens.get(i).getType() == directive;
       for (int at = i + 1; nameFollows && tokens.get(at).getType() == RulesLexer.IDENT; at += 2) {
-        modules.add(tokens.get(at).getText());
+        names.add(tokens.get(at).getText());
         nameFollows = tokens.get(at + 1).getType() == RulesLexer.COMMA;
       }
     }
-    return modules;
+    return names;
   }
 
   /** The last of the tokens is the end of the file. */

@@ -16,6 +16,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Groups;
 import java.text.ParseException;
 import java.util.HashSet;
 import java.util.List;
@@ -155,24 +156,36 @@ public final class OidcSignIn implements SignIn {
         || name.isEmpty()) {
       return new Rejected("its `" + provider.nameClaim() + "` names nobody");
     }
-    List<?> roles =
-        switch (claim(claims.getClaims(), provider.rolesClaim()).orElse(List.of())) {
-          case List<?> list -> list;
-          case String scopes when SCOPE_CLAIMS.contains(provider.rolesClaim()) ->
-              List.of(scopes.split(" ", -1));
-          case Object one -> List.of(one);
-        };
-    boolean admin = roles.stream().anyMatch(provider.adminRole()::equals);
-    if (!admin && roles.stream().noneMatch(provider.analystRole()::equals)) {
+    List<String> roles = strings(claims, provider.rolesClaim());
+    String readerRole = provider.readerRole().orElse(Provider.READER_ROLE);
+    Grant grant;
+    if (roles.contains(provider.adminRole())) {
+      grant = new Grant.Admin();
+    } else if (roles.contains(provider.analystRole())) {
+      grant = new Grant.Analyst();
+    } else if (roles.contains(readerRole)) {
+      grant = new Grant.Reader();
+    } else {
       return new NoRole(
-          "Ask for the role `%s` in your token's `%s`."
-              .formatted(provider.analystRole(), provider.rolesClaim()));
+          "Ask for the role `%s` in your token's `%s`, or for `%s` if you only read."
+              .formatted(provider.analystRole(), provider.rolesClaim(), readerRole));
     }
     return new Known(
         new Bearer(
             PREFIX + name,
-            admin ? new Grant.Admin() : new Grant.Analyst(),
-            claims.getExpirationTime().toInstant().toEpochMilli()));
+            grant,
+            claims.getExpirationTime().toInstant().toEpochMilli(),
+            Groups.of(strings(claims, provider.groupsClaim().orElse(Provider.GROUPS_CLAIM)))));
+  }
+
+  private static List<String> strings(JWTClaimsSet claims, String path) {
+    List<?> values =
+        switch (claim(claims.getClaims(), path).orElse(List.of())) {
+          case List<?> list -> list;
+          case String scopes when SCOPE_CLAIMS.contains(path) -> List.of(scopes.split(" ", -1));
+          case Object one -> List.of(one);
+        };
+    return values.stream().filter(String.class::isInstance).map(String.class::cast).toList();
   }
 
   /** A dot is part of a claim's name, as in a URL, or else leads into a nested object. */

@@ -10,8 +10,9 @@ import java.util.Optional;
  *
  * @param keys where its JSON Web Key Set is. If empty, its discovery document says.
  * @param nameClaim names the person, who owns programs. It must be one that they cannot choose.
- * @param rolesClaim holds a role or a list of them. In either claim, a dot is part of its name or
+ * @param rolesClaim holds a role or a list of them. In any claim, a dot is part of its name or
  *     leads into a nested object.
+ * @param groupsClaim holds a group or a list of them
  */
 public record Provider(
     URI issuer,
@@ -20,7 +21,12 @@ public record Provider(
     String nameClaim,
     String rolesClaim,
     String analystRole,
-    String adminRole) {
+    String adminRole,
+    Optional<String> readerRole,
+    Optional<String> groupsClaim) {
+  public static final String READER_ROLE = "tallymark-reader";
+  public static final String GROUPS_CLAIM = "groups";
+
   /** Throws if it has an address that must not be used. The message does not quote that. */
   public Provider checked() {
     if (!isSafe(issuer) || !keys.stream().allMatch(Provider::isSafe)) {

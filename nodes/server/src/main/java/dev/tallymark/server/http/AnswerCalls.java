@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -142,8 +143,12 @@ final class AnswerCalls {
   }
 
   private void seal(Session<Tally> session, String id, int tries) {
+    ReadGuard reads = session.exchange().reads();
+    session
+        .ask(machines -> Answers.programOfSeal(id, machines.catalog().current()))
+        .ifPresent(reads::requireProgram);
     switch (session.ask(machines -> machines.role().evidence(id))) {
-      case Tally.Marks marks -> session.exchange().reply(200, json(id, marks));
+      case Tally.Marks marks -> session.exchange().reply(200, json(id, marks, reads.rights()));
       case Tally.NoSuchSeal _ ->
           throw new Problem(
               404, "No node made a seal with this id. Take it from an answer's `seal.id`.");
@@ -160,13 +165,19 @@ final class AnswerCalls {
     }
   }
 
-  private static JsonNode json(String id, Tally.Marks evidence) {
+  /**
+   * A tick, or an id that was made up, can bring marks of streams that the program does not read.
+   */
+  private static JsonNode json(String id, Tally.Marks evidence, ReadRights rights) {
     ObjectNode body = Json.object().put("id", id);
     if (!evidence.writtenOff().isEmpty()) {
       body.set("written_off", Json.tree(evidence.writtenOff()));
     }
     ArrayNode marks = body.putArray("marks");
     for (Tally.Witness witness : evidence.marks()) {
+      if (!rights.mayRead(witness.stream())) {
+        continue;
+      }
       marks
           .addObject()
           .put("depot", witness.depot())

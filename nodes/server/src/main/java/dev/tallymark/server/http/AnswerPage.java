@@ -65,7 +65,7 @@ final class AnswerPage {
   }
 
   void read() {
-    session.exchange().requireValidToken();
+    session.exchange().requireAccess();
     int wanted =
         Math.clamp(
             MAX_BYTES / nameBytes,

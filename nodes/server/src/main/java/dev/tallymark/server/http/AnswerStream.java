@@ -112,7 +112,7 @@ final class AnswerStream {
       wokenMeanwhile = syncing;
       return;
     }
-    exchange.requireValidToken();
+    exchange.requireAccess();
     Tally.Subscription source = requireNonNull(subscription);
     if (session.ask(_ -> source.ended())) {
       exchange.end();

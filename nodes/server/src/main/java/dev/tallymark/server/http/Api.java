@@ -33,6 +33,9 @@ public final class Api {
   private static final String RESUME = PROGRAM + "/resume";
   private static final String PRIORITY = PROGRAM + "/priority";
   private static final String VERSIONS = PROGRAM + "/versions";
+  private static final String READERS = PROGRAM + "/readers";
+  private static final String GRANTS = "/v1/grants";
+  private static final String GRANT = GRANTS + "/:name";
   private static final String STATIC = "/v1/statics/:name";
   private static final String MODULES = "/v1/modules";
   private static final String MODULE = MODULES + "/:name";
@@ -95,16 +98,16 @@ public final class Api {
     routes.add("GET", "/v1/schema", gate.forAnyone(clock::schema));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
-    Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, HELD, SEAL)
-        .forEach(path -> routes.add("GET", path, elsewhere));
+    Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, HELD, SEAL, ROWS, VERSIONS)
+        .forEach(
+            path ->
+                routes.add("GET", path, gate.forReaders(misdirected("a depot", "a tally node"))));
     routes.add("PUT", PROGRAM, elsewhere);
     routes.add("DELETE", PROGRAM, elsewhere);
     routes.add("POST", RESUME, elsewhere);
     routes.add("POST", ASK, elsewhere);
     routes.add("POST", WHY, elsewhere);
-    routes.add("GET", ROWS, elsewhere);
     routes.add("PUT", PRIORITY, elsewhere);
-    routes.add("GET", VERSIONS, elsewhere);
     routes.add("PUT", STATIC, gate.forAdmin(misdirected("a depot", "a tally node")));
     routes.add("PUT", "/v1/schema", gate.forAdmin(misdirected("a depot", "a tally node")));
     return routes;
@@ -126,7 +129,7 @@ public final class Api {
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis::schema, supervisor);
     routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
-    routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
+    routes.add("GET", PROGRAMS, gate.forReaders(programs::list));
     var versions = new VersionCalls(supervisor, bodies, programs);
     Consumer<Exchange> put =
         call -> {
@@ -137,12 +140,12 @@ public final class Api {
           }
         };
     routes.add("PUT", PROGRAM, gate.forAnalysts(put));
-    routes.add("GET", VERSIONS, gate.forAnalysts(versions::list));
+    routes.add("GET", VERSIONS, gate.forReaders(versions::list));
     routes.add("POST", VERSIONS + "/:number/restore", gate.forAnalysts(versions::restore));
     var statics = new StaticCalls(genesis, supervisor, bodies);
     routes.add("GET", STATIC, gate.forAnalysts(statics::get));
     routes.add("PUT", STATIC, gate.forAdmin(statics::put));
-    routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
+    routes.add("GET", PROGRAM, gate.forReaders(programs::get));
     routes.add("DELETE", PROGRAM, gate.forAnalysts(programs::delete));
     var restarts = new RestartCalls(supervisor, programs);
     Consumer<Exchange> resume = gate.forAnalysts(restarts::resume);
@@ -151,11 +154,17 @@ public final class Api {
         "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
     routes.add(
         "PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies, restarts)::put));
-    routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
-    routes.add("GET", ROWS, gate.forAnalysts(answers::page));
-    routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
-    routes.add("GET", HELD, gate.forAnalysts(answers::held));
-    routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
+    routes.add("GET", ANSWERS, gate.forReaders(answers::answers));
+    routes.add("GET", ROWS, gate.forReaders(answers::page));
+    routes.add("GET", WAITING, gate.forReaders(answers::waiting));
+    routes.add("GET", HELD, gate.forReaders(answers::held));
+    routes.add("GET", SEAL, gate.forReaders(answers::seal));
+    var restrictions = new RestrictionCalls(genesis, supervisor, bodies);
+    routes.add("GET", READERS, gate.forReaders(restrictions::getReaders));
+    routes.add("PUT", READERS, gate.forAnalysts(restrictions::putReaders));
+    routes.add("GET", GRANTS, gate.forAnalysts(restrictions::listGrants));
+    routes.add("GET", GRANT, gate.forAnalysts(restrictions::getGrant));
+    routes.add("PUT", GRANT, gate.forAdmin(restrictions::putGrant));
     var retention = new RetentionCalls(supervisor, bodies);
     routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));
     routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
@@ -189,7 +198,7 @@ public final class Api {
         "PUT", "/v1/schema", gate.forAdmin(new SchemaCalls(genesis, supervisor, bodies)::put));
     var fleet = new FleetCalls(genesis, supervisor);
     routes.add("GET", "/v1/fleet", gate.forAnalysts(fleet::fleet));
-    routes.add("GET", "/v1/fleet/programs", gate.forAnalysts(fleet::programs));
+    routes.add("GET", "/v1/fleet/programs", gate.forReaders(fleet::programs));
     routes.add("GET", "/v1/fleet/lateness", gate.forAnalysts(fleet::lateness));
     var questions = new QuestionThreads(genesis);
     routes.add("POST", ASK, gate.forAnalysts(new AskCall(supervisor, bodies, questions)::post));

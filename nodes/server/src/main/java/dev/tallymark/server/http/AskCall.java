@@ -195,7 +195,7 @@ final class AskCall {
     }
 
     private void begin() {
-      exchange.requireValidToken();
+      exchange.requireAccess();
       if (!exchange.response().headWritten()) {
         exchange.response().putHeader("X-Accel-Buffering", "no");
         header("Tallymark-Start", ask.covered().start());

@@ -4,14 +4,18 @@ import dev.tallymark.analyzer.privacy.BlindedTests;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.InferenceAccount;
+import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -66,6 +70,10 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
 
   private static void reply(Session<Tally> session) {
     Blinding blinding = session.ask(machines -> machines.catalog().current().blinding());
+    ReadRights rights = session.exchange().reads().rights();
+    Map<String, Deployment> programs = ProgramCalls.programs(session);
+    Predicate<String> isWithheld =
+        name -> programs.get(name) instanceof Deployment program && !rights.mayRead(program);
     ObjectNode json = Json.object().putNull("fingerprint");
     blinding
         .fingerprint()
@@ -83,12 +91,18 @@ record BlindingCalls(Supervisor<Tally> supervisor, Bodies bodies) {
                     .put("made", cap.drawn());
                 return;
               }
+              if (DisclosureCap.programOf(scope).filter(isWithheld).isPresent()) {
+                return;
+              }
               ObjectNode one = caps.addObject();
               DisclosureCap.programOf(scope).ifPresent(name -> one.put("program", name));
               DisclosureCap.authorOf(scope).ifPresent(name -> one.put("author", name));
               one.put("values", cap.limit()).put("drawn", cap.drawn());
             });
     for (InferenceAccount account : blinding.inferences().values()) {
+      if (isWithheld.test(account.program())) {
+        continue;
+      }
       json.withArrayProperty("accounts")
           .addObject()
           .put("program", account.program())

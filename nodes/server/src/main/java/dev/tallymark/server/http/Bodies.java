@@ -189,7 +189,7 @@ public final class Bodies {
     }
 
     private void ended() {
-      exchange.requireValidToken();
+      exchange.requireAccess();
       end.run();
     }
 

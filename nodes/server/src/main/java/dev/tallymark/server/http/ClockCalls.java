@@ -69,7 +69,7 @@ record ClockCalls(
             ? Time.NEVER
             : new Session<>(exchange, supervisor)
                 .ask(it -> it.role() instanceof DepotNode node ? node.greatestClose() : Time.NEVER);
-    return SchemaJson.of(genesis, allowance)
+    return SchemaJson.of(genesis, allowance, exchange.reads().rights()::mayRead)
         .put("greatest_close", StartJson.orNull(closed))
         .put("depot", depot)
         .put("fleet_clock", fleetIsOnWallClock() ? "wall" : "manual");
@@ -86,7 +86,10 @@ record ClockCalls(
         supervisor.running().isEmpty()
             ? genesis.fleet()
             : new Session<>(exchange, supervisor).ask(it -> it.catalog().current());
-    exchange.reply(200, SchemaJson.of(genesis, ClosingClock.allowanceOf(fleet, genesis)));
+    exchange.reply(
+        200,
+        SchemaJson.of(
+            genesis, ClosingClock.allowanceOf(fleet, genesis), exchange.reads().rights()::mayRead));
   }
 
   void get(Exchange exchange) {

@@ -3,15 +3,19 @@ package dev.tallymark.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Leash;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -19,12 +23,17 @@ import tools.jackson.databind.node.ObjectNode;
 final class CostsJson {
   private CostsJson() {}
 
-  static ObjectNode of(View view, Quotas quotas, long now) {
+  /** Of the programs that are {@code withheld}, it shows only the name and the author. */
+  static ObjectNode of(View view, Quotas quotas, long now, Set<String> withheld) {
     Map<Long, Leash.Bill> bills = bills(view);
     ObjectNode json = Json.object().put("now", now);
     ArrayNode list = json.putArray("programs");
     for (Deployment program : view.fleet().programs().values()) {
       if (QuestionName.isQuestion(program.name())) {
+        continue;
+      }
+      if (withheld.contains(program.name())) {
+        list.add(ProgramCalls.nameAndAuthor(program));
         continue;
       }
       View.Output output = requireNonNull(view.outputs().get(program.id()));
@@ -37,6 +46,9 @@ final class CostsJson {
               .put("through", FleetJson.time(output.progress()))
               .put("answers", output.answers());
       one.setAll(StartJson.of(program));
+      one.set(
+          "readers",
+          GroupsJson.json(view.fleet().revisions().restrictions().readersOf(program.name())));
       one.put("first_start", StartJson.orNull(program.requestedStart().start()));
       output.suspended().ifPresent(reason -> one.put("suspended", reason));
       if (bills.get(program.id()) instanceof Leash.Bill bill) {
@@ -50,6 +62,14 @@ final class CostsJson {
       }
     }
     return json;
+  }
+
+  static Set<String> withheldFrom(Bearer bearer, View view) {
+    var rights = new ReadRights(bearer, view.fleet().revisions().restrictions());
+    return view.fleet().programs().values().stream()
+        .filter(program -> !rights.mayRead(program))
+        .map(Deployment::name)
+        .collect(Collectors.toSet());
   }
 
   /** Twins repeat each other's work, and shards divide it. */

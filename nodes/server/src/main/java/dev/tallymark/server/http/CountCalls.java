@@ -41,6 +41,7 @@ final class CountCalls {
   }
 
   private void count(Exchange exchange, int stream) {
+    exchange.reads().requireRelation(exchange.path("stream"));
     long through =
         Times.ofQuery(exchange.query("through").orElse(""))
             .orElseThrow(() -> new Problem(400, "`through` must be " + Times.FORMS + "."));

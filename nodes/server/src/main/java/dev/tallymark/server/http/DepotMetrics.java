@@ -9,6 +9,7 @@ import dev.tallymark.seal.Mark;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A depot says nothing of single programs: there are thousands, at each of a thousand nodes. */
@@ -22,9 +23,10 @@ record DepotMetrics(Supplier<Schema> schema, Traffic traffic) implements Metrics
   public void read(Session<Depot> session, Consumer<Consumer<Exposition>> done) {
     Optional<CommittedLog.Prefix> log = session.ask(it -> committed(it.role()));
     var now = new Exposition();
+    Predicate<String> mayRead = session.exchange().reads().rights()::mayRead;
     traffic.writeFacts(now);
     now.gauge("tallymark_owner", "Whether this member leads its depot.").flag(log.isPresent());
-    log.ifPresent(whole -> write(whole, now));
+    log.ifPresent(whole -> write(whole, mayRead, now));
     done.accept(out -> out.append(now));
   }
 
@@ -34,7 +36,7 @@ record DepotMetrics(Supplier<Schema> schema, Traffic traffic) implements Metrics
         : Optional.empty();
   }
 
-  private void write(CommittedLog.Prefix log, Exposition out) {
+  private void write(CommittedLog.Prefix log, Predicate<String> mayRead, Exposition out) {
     List<Mark> marks = log.marks();
     out.gauge("tallymark_log_entries", "Entries ever committed to the depot's log.")
         .value(log.position());
@@ -44,7 +46,10 @@ record DepotMetrics(Supplier<Schema> schema, Traffic traffic) implements Metrics
     }
     out.gauge("tallymark_closed_facts", "Distinct facts ever committed, up to that close.");
     for (int stream = 0; stream < marks.size(); stream++) {
-      out.value(marks.get(stream).count(), "stream", schema.get().streams().get(stream).name());
+      String name = schema.get().streams().get(stream).name();
+      if (mayRead.test(name)) {
+        out.value(marks.get(stream).count(), "stream", name);
+      }
     }
   }
 }

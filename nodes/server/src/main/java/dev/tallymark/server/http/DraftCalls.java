@@ -1,7 +1,9 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Modules;
+import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.CompileGuard;
 import dev.tallymark.server.FairExecutor;
@@ -17,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Analyses and trials of drafts. Each kind has one thread, so that analysts at their keyboards take
@@ -83,12 +86,19 @@ final class DraftCalls {
         session,
         () -> {
           Modules modules = ModuleCalls.modules(session);
+          ReadRights rights = exchange.reads().rights();
+          UnaryOperator<Source> linker =
+              draft -> {
+                Source linked = ModuleCalls.link(modules, draft);
+                rights.objectionToRules(linked.text()).ifPresent(ReadGuard::refuse);
+                return linked;
+              };
           exchange.reply(
               "application/json",
               start(
                       exchange,
                       thread,
-                      poll -> Buffer.buffer(json.apply(new Drafts(genesis, modules), poll) + "\n"))
+                      poll -> Buffer.buffer(json.apply(new Drafts(genesis, linker), poll) + "\n"))
                   .map(body -> body.orElseGet(Buffer::buffer)));
         });
   }

@@ -16,7 +16,6 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Modules;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
@@ -28,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -45,16 +45,16 @@ final class Drafts {
 
   private final Genesis genesis;
   private final Schema schema;
-  private final Modules modules;
+  private final UnaryOperator<Source> linker;
 
-  Drafts(Genesis genesis, Modules modules) {
-    this.modules = modules;
+  Drafts(Genesis genesis, UnaryOperator<Source> linker) {
+    this.linker = linker;
     this.genesis = genesis.snapshot();
     schema = this.genesis.schema();
   }
 
   ObjectNode analysis(String text, Runnable poll) {
-    Source source = ModuleCalls.link(modules, new Source("draft.dl", text));
+    Source source = linker.apply(new Source("draft.dl", text));
     Result<Examiner.Accepted> result =
         CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
             .then(Examiner.Accepted::asNew);
@@ -92,8 +92,7 @@ final class Drafts {
     long since = time(request, "since", Time.NEVER);
     long through = time(request, "through", Time.FOR_EVER);
     List<Trial.Fact> facts = facts(request.path("facts"));
-    Source source =
-        ModuleCalls.link(modules, new Source("draft.dl", request.get("source").stringValue()));
+    Source source = linker.apply(new Source("draft.dl", request.get("source").stringValue()));
     Plan plan = plan(source, since, poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
       throw new Problem(

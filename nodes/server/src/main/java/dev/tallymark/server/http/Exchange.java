@@ -33,7 +33,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final int LINGER_MILLIS = 2_000;
-  private static final int RECHECK_MILLIS = 1_000;
+
+  /** A stream that is forbidden must end within a second. */
+  private static final int RECHECK_MILLIS = 500;
 
   private final RoutingContext context;
   private final Loop loop;
@@ -43,6 +45,7 @@ public final class Exchange {
   private boolean finished;
   private boolean midLine;
   private Identities.@Nullable Identity identity;
+  private @Nullable ReadGuard reads;
   private @Nullable ConditionalCall conditional;
   private int holds;
   private long heldNanos;
@@ -76,7 +79,8 @@ public final class Exchange {
     return context.currentRoute().getPath();
   }
 
-  void admit(Identities.Identity known) {
+  void admit(Identities.Identity known, ReadGuard guard) {
+    reads = guard;
     identity = known;
     RequestGuard.admit(request().connection(), known.bearer().name());
   }
@@ -107,18 +111,25 @@ public final class Exchange {
     return requireNonNull(identity).bearer();
   }
 
+  /** What the caller may read, once the gate has let them in. */
+  ReadGuard reads() {
+    return requireNonNull(reads);
+  }
+
   /** Empty for a call that takes no token. */
   Optional<Change.Caller> caller() {
     return Optional.ofNullable(identity).map(Identities.Identity::asCaller);
   }
 
   /**
-   * Throws if the caller's token has been revoked or has expired since the headers came. A body may
-   * take long to arrive and a stream long to end, so this comes before each thing that a call does.
+   * Throws if the caller's token has been revoked or has expired since the headers came, or if they
+   * may no longer read what the call does. A body may take long to arrive and a stream long to end,
+   * so this comes before each thing that a call does.
    */
-  void requireValidToken() {
+  void requireAccess() {
     if (identity != null) {
       identity.requireValid();
+      reads().checkAgain();
     }
   }
 
@@ -265,7 +276,7 @@ public final class Exchange {
 
   /** Starts a reply of unknown length. It is broken off when the token is no longer valid. */
   void beginStream(String contentType) {
-    every(RECHECK_MILLIS, this::requireValidToken);
+    every(RECHECK_MILLIS, this::requireAccess);
     response()
         .setChunked(true)
         .putHeader("Content-Type", contentType)

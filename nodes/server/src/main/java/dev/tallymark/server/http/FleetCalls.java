@@ -2,7 +2,9 @@ package dev.tallymark.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.View;
@@ -13,7 +15,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,7 +32,13 @@ final class FleetCalls {
   private static final long FRESH_NANOS = 1_000_000_000;
 
   private record Look(
-      View view, long wallMillis, long nanos, Map<String, Future<Buffer>> replies) {}
+      View view, long wallMillis, long nanos, Map<Variant, Future<Buffer>> replies) {}
+
+  /** Callers share a reply only if the same names are withheld from them. */
+  private record Variant(String route, boolean zipped, Set<String> withheld) {}
+
+  private record Page(
+      Function<View, Set<String>> withheld, BiFunction<Look, Set<String>, JsonNode> json) {}
 
   private final Genesis genesis;
   private final Supervisor<Tally> supervisor;
@@ -39,11 +50,28 @@ final class FleetCalls {
   }
 
   void fleet(Exchange exchange) {
-    show(exchange, look -> new FleetJson(look.view, genesis.schema(), look.wallMillis).json());
+    show(
+        exchange,
+        new Page(
+            _ -> withheldStreams(exchange.reads().rights()),
+            (look, withheld) ->
+                new FleetJson(look.view, genesis.schema(), look.wallMillis, withheld).json()));
+  }
+
+  private Set<String> withheldStreams(ReadRights rights) {
+    return genesis.schema().streams().stream()
+        .map(Relation::name)
+        .filter(stream -> !rights.mayRead(stream))
+        .collect(Collectors.toSet());
   }
 
   void programs(Exchange exchange) {
-    show(exchange, look -> CostsJson.of(look.view, genesis.quotas(), look.wallMillis));
+    show(
+        exchange,
+        new Page(
+            view -> CostsJson.withheldFrom(exchange.bearer(), view),
+            (look, withheld) ->
+                CostsJson.of(look.view, genesis.quotas(), look.wallMillis, withheld)));
   }
 
   void lateness(Exchange exchange) {
@@ -55,13 +83,13 @@ final class FleetCalls {
   }
 
   @SuppressWarnings("ReferenceEquality") // Those who share a round are given the same object.
-  private void show(Exchange exchange, Function<Look, JsonNode> json) {
+  private void show(Exchange exchange, Page page) {
     var session = new Session<>(exchange, supervisor);
     long version = session.ask(machines -> machines.catalog().current().version());
     if (last != null
         && System.nanoTime() - last.nanos < FRESH_NANOS
         && last.view.fleet().version() == version) {
-      reply(exchange, last, json);
+      reply(exchange, last, page);
       return;
     }
     session.<View>await(
@@ -70,17 +98,22 @@ final class FleetCalls {
           if (last == null || last.view != view) {
             last = new Look(view, System.currentTimeMillis(), System.nanoTime(), new HashMap<>());
           }
-          reply(exchange, last, json);
+          reply(exchange, last, page);
         });
   }
 
-  private static void reply(Exchange exchange, Look look, Function<Look, JsonNode> json) {
+  private static void reply(Exchange exchange, Look look, Page page) {
     boolean zipped =
         exchange.header("Accept-Encoding").filter(it -> it.contains("gzip")).isPresent();
     Future<Buffer> body =
         look.replies.computeIfAbsent(
-            exchange.route() + zipped,
-            _ -> exchange.loop().vertx().executeBlocking(() -> encode(json.apply(look), zipped)));
+            new Variant(exchange.route(), zipped, page.withheld.apply(look.view)),
+            variant ->
+                exchange
+                    .loop()
+                    .vertx()
+                    .executeBlocking(
+                        () -> encode(page.json.apply(look, variant.withheld), zipped)));
     if (zipped) {
       body.onSuccess(
           _ -> exchange.step(() -> exchange.response().putHeader("Content-Encoding", "gzip")));

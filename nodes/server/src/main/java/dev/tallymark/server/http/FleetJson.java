@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,13 +33,17 @@ final class FleetJson {
   private final List<Relation> streams;
   private final long now;
 
+  /** The streams whose counts are left out. */
+  private final Set<String> withheld;
+
   /** What each twin has of each depot. */
   private final Map<String, List<TwinView.Depot>> heard = new HashMap<>();
 
   /** For each stream, the furthest finite close that was not made ahead of the clock. */
   private final long[] leading;
 
-  FleetJson(View view, Schema schema, long now) {
+  FleetJson(View view, Schema schema, long now, Set<String> withheld) {
+    this.withheld = withheld;
     this.view = view;
     this.now = now;
     streams = schema.streams();
@@ -130,12 +135,12 @@ final class FleetJson {
     for (int stream = 0; stream < streams.size(); stream++) {
       TwinView.Close close = newest(all, stream);
       long through = close.mark().through();
-      closes
-          .putObject(streams.get(stream).name())
-          .put("through", time(through))
-          .put("count", close.mark().count())
-          .put("since", now - close.stillMillis());
-      late += SchemaJson.isLate(stream) ? close.mark().count() : 0;
+      ObjectNode shown = closes.putObject(streams.get(stream).name()).put("through", time(through));
+      if (!withheld.contains(streams.get(stream).name())) {
+        shown.put("count", close.mark().count());
+        late += SchemaJson.isLate(stream) ? close.mark().count() : 0;
+      }
+      shown.put("since", now - close.stillMillis());
       if (behind != null && through < leading[stream]) {
         behind = through == Time.NEVER ? null : Math.max(behind, leading[stream] - through);
       }

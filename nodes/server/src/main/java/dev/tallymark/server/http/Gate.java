@@ -19,10 +19,12 @@ final class Gate {
   private final Identities identities;
   private final AuditAllowance allowance;
   private final Access access;
+  private final Supervisor<?> supervisor;
 
   Gate(Supervisor<?> supervisor, Access access) {
     identities = new Identities(supervisor, access.signIn());
     this.access = access;
+    this.supervisor = supervisor;
     allowance = new AuditAllowance(access.audit()::isOvergrown);
   }
 
@@ -53,6 +55,13 @@ final class Gate {
     return guard(new Grant.Analyst()::equals, "an analyst's or the admin's token", handler);
   }
 
+  Consumer<Exchange> forReaders(Consumer<Exchange> handler) {
+    return guard(
+        grant -> grant instanceof Grant.Analyst || grant instanceof Grant.Reader,
+        "a reader's, an analyst's or the admin's token",
+        handler);
+  }
+
   Consumer<Exchange> forMonitors(Consumer<Exchange> handler) {
     return guard(new Grant.Monitor()::equals, "a monitor's or the admin's token", handler);
   }
@@ -73,9 +82,10 @@ final class Gate {
             "Send `Authorization: Bearer TOKEN`, with " + wanted + ".",
             identity -> {
               identity.requireValid();
-              exchange.admit(identity);
               Bearer bearer = identity.bearer();
               boolean audited = isAdministrative(exchange, bearer);
+              ReadGuard.Auditor auditor = audited ? _ -> {} : refused -> audit(exchange, refused);
+              exchange.admit(identity, new ReadGuard(bearer, supervisor.catalog()::fleet, auditor));
               boolean forbidden = !bearer.isAdmin() && !allowed.test(bearer.grant());
               if (audited) {
                 audit(exchange, forbidden);
@@ -103,7 +113,7 @@ final class Gate {
           exchange.deadline(AUDIT_PATIENCE_MILLIS, () -> first.complete(false));
         },
         _ -> {
-          exchange.requireValidToken();
+          exchange.requireAccess();
           handler.accept(exchange);
         });
   }

@@ -112,7 +112,7 @@ final class LongText extends Writer {
   }
 
   private void send(String text, Runnable taken) {
-    exchange.requireValidToken();
+    exchange.requireAccess();
     begin.run();
     if (!text.isEmpty()) {
       exchange.writePiece(text);

@@ -22,6 +22,7 @@ import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,9 +33,14 @@ record ModuleCalls(
   private static final int MAX_SOURCE_BYTES = 128 << 10;
   private static final Pattern NAME = Pattern.compile("[a-zA-Z]\\w{0,63}");
 
-  /** With the newest versions of its modules, as this node knows them. */
+  /**
+   * With the newest versions of its modules, as this node knows them. Throws if the caller may not
+   * read what the rules do.
+   */
   static Source link(Session<Tally> session, Source program) {
-    return link(modules(session), program);
+    Source linked = link(modules(session), program);
+    session.exchange().reads().requireRules(linked);
+    return linked;
   }
 
   static Source link(Modules modules, Source program) {
@@ -51,13 +57,16 @@ record ModuleCalls(
 
   /** The very text of the program with this name keeps the versions that it was deployed with. */
   static Source linkAs(String name, Session<Tally> session, Source program) {
-    return ProgramCalls.programs(session).get(name) instanceof Deployment held
-            && new LinkedText(held.source()).ownText().equals(program.text())
+    if (!(ProgramCalls.programs(session).get(name) instanceof Deployment held)) {
+      return link(session, program);
+    }
+    session.exchange().reads().requireProgram(held);
+    return new LinkedText(held.source()).ownText().equals(program.text())
         ? new Source(program.name(), held.source())
         : link(session, program);
   }
 
-  /** Only a question that imports something waits to hear of the newest versions. */
+  /** Only a question that names a module or a program waits to hear of the newest versions. */
   static void linkQuestion(
       Session<Tally> session,
       Source question,
@@ -69,7 +78,7 @@ record ModuleCalls(
                 asOfProgram
                     .map(name -> linkAs(name, session, question))
                     .orElseGet(() -> link(session, question)));
-    if (Parser.imports(question.text()).isEmpty()) {
+    if (asOfProgram.isEmpty() && Parser.imports(question.text()).isEmpty()) {
       link.run();
     } else {
       ProgramCalls.current(session, link);
@@ -170,7 +179,7 @@ record ModuleCalls(
             return;
           }
           requireAuthor(session);
-          requireUnused(describe(session));
+          requireUnused(describe(session, _ -> true));
           propose(
               session,
               new Change.RemoveModule(name, exchange.bearer().name(), exchange.bearer().isAdmin()),
@@ -184,8 +193,8 @@ record ModuleCalls(
       if (!module.path(users).isEmpty()) {
         throw new Problem(
             409,
-            "`%s` still imports this module. Change or delete that first."
-                .formatted(module.path(users).path(0).asString()));
+            "A program or a module still imports this module. Change or delete that first. GET /v1/modules/%s lists those that you may see."
+                .formatted(module.path("name").asString()));
       }
     }
   }
@@ -199,7 +208,7 @@ record ModuleCalls(
             case CHANGED, ALREADY_SO -> then.accept(outcome);
             case UNKNOWN -> throw Problem.noQuorum();
             case REFUSED -> {
-              session.exchange().requireValidToken();
+              session.exchange().requireAccess();
               throw new Problem(409, "Nothing was changed. " + ifRefused);
             }
           }
@@ -216,6 +225,10 @@ record ModuleCalls(
   }
 
   private static ObjectNode describe(Session<Tally> session) {
+    return describe(session, session.exchange().reads().rights()::mayRead);
+  }
+
+  private static ObjectNode describe(Session<Tally> session, Predicate<Deployment> isShown) {
     String name = session.exchange().path("name");
     session.exchange().conditional().tagReply();
     Modules all = modules(session);
@@ -229,7 +242,8 @@ record ModuleCalls(
     ArrayNode outdated = json.putArray("outdated");
     for (Deployment program : ProgramCalls.programs(session).values()) {
       if (!QuestionName.isQuestion(program.name())
-          && new LinkedText(program.source()).imports().get(name) instanceof Integer version) {
+          && new LinkedText(program.source()).imports().get(name) instanceof Integer version
+          && isShown.test(program)) {
         dependents.add(program.name());
         if (version != module.version()) {
           outdated.add(program.name());

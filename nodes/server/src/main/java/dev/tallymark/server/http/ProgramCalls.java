@@ -14,9 +14,11 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.EntityTags;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.ReadRights;
 import dev.tallymark.node.fleet.Resource;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -134,8 +136,9 @@ final class ProgramCalls {
     current(
         session,
         () -> {
+          Optional<Deployment> program = named(session);
           session.exchange().ifConditional().ifPresent(ConditionalCall::tagReply);
-          then.accept(named(session).orElseThrow(() -> noSuchProgram(session)));
+          then.accept(program.orElseThrow(() -> noSuchProgram(session)));
         });
   }
 
@@ -143,13 +146,21 @@ final class ProgramCalls {
     return Problem.unavailable("it cannot reach the catalog, and its own copy may be old");
   }
 
+  /** Throws if the caller may not read it. */
   private static Optional<Deployment> named(Session<Tally> session) {
+    Optional<Deployment> program = namedEvenIfUnreadable(session);
+    program.ifPresent(session.exchange().reads()::requireProgram);
+    return program;
+  }
+
+  /** Only for a call whose reply says nothing of the program but its name and author. */
+  static Optional<Deployment> namedEvenIfUnreadable(Session<Tally> session) {
     String name = session.exchange().path("name");
     return Optional.ofNullable(programs(session).get(name))
         .filter(_ -> !QuestionName.isQuestion(name));
   }
 
-  private static Problem noSuchProgram(Session<Tally> session) {
+  static Problem noSuchProgram(Session<Tally> session) {
     return new Problem(
         404,
         "There is no program `"
@@ -245,21 +256,20 @@ final class ProgramCalls {
     // journal/a-lane-is-a-twin-of-its-own.md.
     Optional<Lane> priority =
         exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
+    Optional<Groups> readers = GroupsJson.readersInQuery(exchange);
     withSourceAndStart(
         exchange,
         given,
         (bytes, startPoint, fresh) -> {
+          var session = new Session<>(exchange, supervisor);
           Source source =
-              ModuleCalls.linkAs(
-                  name,
-                  new Session<>(exchange, supervisor),
-                  new Source(name + ".dl", decode(bytes)));
+              ModuleCalls.linkAs(name, session, new Source(name + ".dl", decode(bytes)));
           var change =
               new Change.AddProgram(
-                  name, source.text(), Time.NEVER, given.isPresent(), exchange.bearer().name());
+                      name, source.text(), Time.NEVER, given.isPresent(), exchange.bearer().name())
+                  .withReaders(readers);
           // The same call again must succeed, however full the program has made the fleet.
-          Optional<Deployment> known =
-              Optional.ofNullable(programs(new Session<>(exchange, supervisor)).get(name));
+          Optional<Deployment> known = named(session);
           FleetProfile fleet =
               known.isPresent()
                   ? FleetProfile.UNKNOWN
@@ -407,14 +417,14 @@ final class ProgramCalls {
                 "Its static relations have had several tables, and " + added.failure().get() + ".");
           }
           if (outcome == Catalog.Outcome.REFUSED) {
-            exchange.requireValidToken();
+            exchange.requireAccess();
           }
           if (outcome == Catalog.Outcome.UNKNOWN) {
             throw Problem.noQuorum();
           }
           examiner.settled(
               change.name(), session.ask(machines -> machines.catalog().current()).version());
-          Deployment program = programs(session).get(change.name());
+          Deployment program = named(session).orElse(null);
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
             RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
             throw new Problem(
@@ -432,6 +442,7 @@ final class ProgramCalls {
             throw new Problem(409, "The program was added, but somebody has already removed it.");
           }
           PriorityCalls.requireSame(program, priority);
+          RestrictionCalls.requireSameReaders(session, program, change.readers());
           boolean sameWork =
               program.options().localWork().offloads() == accepted.localWork().offloads();
           if (!sameWork && localWork(exchange).isPresent()) {
@@ -515,9 +526,11 @@ final class ProgramCalls {
         () -> {
           ObjectNode body = Json.object();
           ArrayNode list = body.putArray("programs");
+          ReadRights rights = exchange.reads().rights();
           programs(session).values().stream()
               .filter(program -> !QuestionName.isQuestion(program.name()))
-              .forEach(program -> list.add(summary(session, program)));
+              .map(one -> rights.mayRead(one) ? summary(session, one) : nameAndAuthor(one))
+              .forEach(list::add);
           exchange.reply(200, body);
         });
   }
@@ -555,7 +568,7 @@ final class ProgramCalls {
     confirmed(
         session,
         () -> {
-          if (named(session).orElse(null) instanceof Deployment program) {
+          if (namedEvenIfUnreadable(session).orElse(null) instanceof Deployment program) {
             delete(session, program);
           } else if (exchange.conditional().meansARemovedProgram(exchange.path("name"))) {
             replyDeleted(exchange);
@@ -671,6 +684,11 @@ final class ProgramCalls {
     return session.ask(machines -> machines.catalog().current().programs());
   }
 
+  /** All that is shown of a program to those who may not read it. */
+  static ObjectNode nameAndAuthor(Deployment program) {
+    return Json.object().put("name", program.name()).put("author", program.author());
+  }
+
   static ObjectNode summary(Session<Tally> session, Deployment program) {
     ObjectNode json =
         Json.object()
@@ -681,6 +699,9 @@ final class ProgramCalls {
     json.put("local_work", program.options().localWork().word());
     json.put("version", program.tenure().version());
     json.set("imports", Json.tree(new LinkedText(program.source()).imports()));
+    json.set(
+        "readers",
+        GroupsJson.json(RestrictionCalls.restrictions(session).readersOf(program.name())));
     var tags = new EntityTags(session.ask(machines -> machines.catalog().current()));
     json.put("etag", IfMatch.quoted(tags.of(Resource.program(program.name()))));
     session

@@ -41,7 +41,7 @@ final class ReplaceProblems {
       case ReplaceOutcome.Gone _ ->
           throw new Problem(404, "Somebody has just removed the program.");
       case ReplaceOutcome.Refused _ -> {
-        exchange.requireValidToken();
+        exchange.requireAccess();
         throw new Problem(
             409,
             "Other changes to these programs kept coming between, or their answers kept passing the time that the fleet had chosen, or the catalog has no room."

@@ -12,12 +12,14 @@ final class ResourceRoutes {
         switch (exchange.route()) {
           case "/v1/programs/:name",
               "/v1/programs/:name/priority",
+              "/v1/programs/:name/readers",
               "/v1/programs/:name/resume",
               "/v1/programs/:name/versions",
               "/v1/programs/:name/versions/:number/restore" ->
               Resource.program(exchange.path("name"));
           case "/v1/statics/:name" -> Resource.table(exchange.path("name"));
           case "/v1/modules/:name" -> Resource.module(exchange.path("name"));
+          case "/v1/grants/:name" -> Resource.grant(exchange.path("name"));
           case "/v1/retention" -> Resource.RETENTION;
           case "/v1/schema" -> Resource.SCHEMA;
           case "/v1/blinding", "/v1/blinding/caps", "/v1/blinding/key" -> Resource.BLINDING;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class SchemaJson {
   private SchemaJson() {}
 
-  static ObjectNode of(Genesis genesis, OptionalLong allowance) {
+  static ObjectNode of(Genesis genesis, OptionalLong allowance, Predicate<String> mayRead) {
     Schema schema = genesis.schema();
     ObjectNode json = Json.object().put("clock", allowance.isPresent() ? "wall" : "manual");
     allowance.ifPresent(millis -> json.put("close_allowance_ms", millis));
@@ -31,9 +32,11 @@ final class SchemaJson {
     }
     ArrayNode statics = json.putArray("statics");
     for (Relation one : schema.statics()) {
-      statics.add(
-          relation(one, schema)
-              .put("rows", genesis.statics().getOrDefault(one.name(), List.of()).size()));
+      ObjectNode table = relation(one, schema);
+      if (mayRead.test(one.name())) {
+        table.put("rows", genesis.statics().getOrDefault(one.name(), List.of()).size());
+      }
+      statics.add(table);
     }
     ObjectNode types = json.putObject("types");
     new TreeMap<>(schema.types()).forEach((name, type) -> types.put(name, word(type)));

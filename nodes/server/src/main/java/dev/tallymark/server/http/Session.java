@@ -72,14 +72,14 @@ final class Session<R> {
 
   /** For a call that answers through a callback. */
   <T> void await(BiConsumer<Machines<R>, Consumer<T>> call, Consumer<T> then) {
-    exchange.requireValidToken();
+    exchange.requireAccess();
     life.enter(() -> call.accept(machines, answer -> exchange.later(() -> pass(answer, then))));
   }
 
   /** The catalog's refusal may be because of the token, and then the reply is 401. */
   private <T> void pass(T answer, Consumer<T> then) {
     if (answer == Catalog.Outcome.REFUSED) {
-      exchange.requireValidToken();
+      exchange.requireAccess();
     }
     then.accept(answer);
   }

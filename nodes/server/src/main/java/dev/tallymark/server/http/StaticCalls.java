@@ -45,6 +45,7 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
         session,
         () -> {
           Relation relation = named(exchange);
+          exchange.reads().requireRelation(relation.name());
           ObjectNode body = Json.object().put("name", relation.name());
           ArrayNode list = body.putArray("versions");
           int founding = genesis.statics().getOrDefault(relation.name(), List.of()).size();

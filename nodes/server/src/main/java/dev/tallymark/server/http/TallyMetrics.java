@@ -1,13 +1,16 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.View;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /**
  * The figures that the console shows, as series: some for each depot, some for each program, and
@@ -21,20 +24,25 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
 
   @Override
   public void read(Session<Tally> session, Consumer<Consumer<Exposition>> done) {
+    Bearer bearer = session.exchange().bearer();
     session.<View>await(
         (machines, seen) -> machines.role().look(seen),
-        view -> done.accept(out -> write(view, out)));
+        view -> done.accept(out -> write(view, bearer, out)));
   }
 
-  private void write(View view, Exposition out) {
+  private void write(View view, Bearer bearer, Exposition out) {
     long now = System.currentTimeMillis();
-    JsonNode fleet = new FleetJson(view, genesis.schema(), now).json();
+    JsonNode fleet = new FleetJson(view, genesis.schema(), now, Set.of()).json();
     depots(fleet.get("depots"), now, out);
     out.gauge("tallymark_depot_trouble", "1 for each site that needs an operator, with the cause.");
     view.troubles()
         .forEach(one -> out.flag(true, "depot", one.depot(), "cause", one.cause().label()));
     twins(fleet.get("twins"), out);
-    programs(CostsJson.of(view, genesis.quotas(), now).get("programs"), out);
+    Set<String> withheld = CostsJson.withheldFrom(bearer, view);
+    ArrayNode programs =
+        CostsJson.of(view, genesis.quotas(), now, withheld).withArrayProperty("programs");
+    out.gauge("tallymark_programs", "Programs in the catalog.").value(programs.size());
+    programs(programs.removeIf(one -> withheld.contains(one.get("name").asString())), out);
   }
 
   private static void depots(JsonNode depots, long now, Exposition out) {
@@ -107,7 +115,6 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
   }
 
   private static void programs(JsonNode programs, Exposition out) {
-    out.gauge("tallymark_programs", "Programs in the catalog.").value(programs.size());
     out.gauge("tallymark_program_suspended", "1 for each program that is suspended.");
     programs
         .valueStream()

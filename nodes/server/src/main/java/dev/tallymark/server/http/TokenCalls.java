@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Groups;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.Tokens;
@@ -22,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Issuing, listing and revoking tokens. The catalog gets only a token's hash. */
 final class TokenCalls {
-  private static final int MAX_BYTES = 1 << 10;
+  private static final int MAX_BYTES = 8 << 10;
   private static final int ID_LENGTH = 16;
   private static final long USUAL_LIFE_MILLIS = TimeUnit.DAYS.toMillis(90);
   private static final Pattern NAME = Pattern.compile("\\w[\\w.@+-]{0,127}");
@@ -58,7 +59,10 @@ final class TokenCalls {
         MAX_BYTES,
         body -> {
           long now = System.currentTimeMillis();
-          var bearer = new Bearer(name(body), grant(body), expiry(body.path("expires"), now));
+          Groups groups =
+              body.hasNonNull("groups") ? GroupsJson.of(body.get("groups")) : Groups.NONE;
+          var bearer =
+              new Bearer(name(body), grant(body), expiry(body.path("expires"), now), groups);
           if (bearer.name().equals(Bearer.ADMIN) && !bearer.isAdmin()) {
             throw new Problem(400, "The name `admin` is for an admin's token. Choose another.");
           }
@@ -144,6 +148,7 @@ final class TokenCalls {
     return switch (body.path("role").asString("")) {
       case "admin" -> new Grant.Admin();
       case "analyst" -> new Grant.Analyst();
+      case "reader" -> new Grant.Reader();
       case "monitor" -> new Grant.Monitor();
       case String role when role.equals("depot") && body.path("depot").isString() ->
           new Grant.Depot(body.path("depot").stringValue());
@@ -152,7 +157,7 @@ final class TokenCalls {
       default ->
           throw new Problem(
               400,
-              "`role` is `analyst`, `admin` or `monitor`, or else `scanner` or `depot` with a `depot`.");
+              "`role` is `analyst`, `reader`, `admin` or `monitor`, or else `scanner` or `depot` with a `depot`.");
     };
   }
 
@@ -182,10 +187,12 @@ final class TokenCalls {
     switch (bearer.grant()) {
       case Grant.Admin _ -> json.put("role", "admin");
       case Grant.Analyst _ -> json.put("role", "analyst");
+      case Grant.Reader _ -> json.put("role", "reader");
       case Grant.Monitor _ -> json.put("role", "monitor");
       case Grant.Depot(String depot) -> json.put("role", "depot").put("depot", depot);
       case Grant.Scanner(String depot) -> json.put("role", "scanner").put("depot", depot);
     }
+    json.set("groups", Json.tree(bearer.groups().names()));
     return bearer.isForEver() ? json.putNull("expires") : json.put("expires", bearer.expires());
   }
 }

@@ -128,6 +128,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     }
     PriorityCalls.requireSame(
         program, exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word)));
+    RestrictionCalls.requireSameReaders(session, program, GroupsJson.readersInQuery(exchange));
     OptionalLong since = program.requestedStart().since();
     if (StartJson.time(exchange, "since").orElse(since.orElse(0)) != since.orElse(0)) {
       throw new Problem(

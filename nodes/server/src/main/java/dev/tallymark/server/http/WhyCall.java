@@ -61,7 +61,7 @@ final class WhyCall {
           ObjectNode reply = explain(exchange, steps, program, body);
           exchange.later(
               () -> {
-                exchange.requireValidToken();
+                exchange.requireAccess();
                 LongText.reply(exchange, text -> text.tree(reply).raw("\n"));
               });
         },

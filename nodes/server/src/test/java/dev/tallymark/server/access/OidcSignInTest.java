@@ -148,7 +148,15 @@ class OidcSignInTest {
 
   private static Provider provider(String address, String rolesClaim) {
     return new Provider(
-        URI.create(address), "tallymark", Optional.empty(), "sub", rolesClaim, "analyst", "admin");
+        URI.create(address),
+        "tallymark",
+        Optional.empty(),
+        "sub",
+        rolesClaim,
+        "analyst",
+        "admin",
+        Optional.empty(),
+        Optional.empty());
   }
 
   private static ECKey newKey(String id) throws Exception {

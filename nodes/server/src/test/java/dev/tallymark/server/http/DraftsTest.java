@@ -57,7 +57,7 @@ class DraftsTest {
                   new TreeMap<>(),
                   new TreeMap<>(),
                   Retention.FOR_EVER)),
-          Modules.NONE);
+          Modules.NONE::link);
 
   @Test
   void anAnalysisSaysWhatEachRelationReads() {

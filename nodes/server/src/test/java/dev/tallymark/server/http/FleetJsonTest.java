@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -35,7 +36,7 @@ class FleetJsonTest {
 
   @Test
   void aDepotIsAsFarAsAnyTwinHasHeard() {
-    JsonNode json = new FleetJson(view, schema, NOW).json();
+    JsonNode json = new FleetJson(view, schema, NOW, Set.of()).json();
     assertThat(json.at("/leading/scan").asLong()).isEqualTo(900);
     assertThat(
             json.get("depots")
@@ -49,7 +50,7 @@ class FleetJsonTest {
 
   @Test
   void aTwinsRecoveryIsMeasuredAgainstTheOthers() {
-    JsonNode json = new FleetJson(view, schema, NOW).json();
+    JsonNode json = new FleetJson(view, schema, NOW, Set.of()).json();
     assertThat(json.get("twins").valueStream().map(twin -> twin.get("state").asString()))
         .containsExactly("current", "catching up", "current", "unreachable");
     assertThat(json.at("/twins/1/entries").asLong()).isEqualTo(10);
@@ -59,7 +60,9 @@ class FleetJsonTest {
   @Test
   void costsAddUpOverShardsButNotOverTwins() {
     assertThat(
-            CostsJson.of(view, new Quotas(1_000, 2_000, 40), NOW).at("/programs/0/cost").toString())
+            CostsJson.of(view, new Quotas(1_000, 2_000, 40), NOW, Set.of())
+                .at("/programs/0/cost")
+                .toString())
         .isEqualTo(
             "{\"work\":130,\"state_bytes\":13,\"work_owed\":7,\"work_quota\":1000,\"output_owed\":0,\"output_quota\":2000}");
   }

@@ -80,7 +80,7 @@ class TrialOfLaterTableTest {
 
   private static String trial(Genesis genesis, String source, long... times) {
     var scans = LongStream.of(times).mapToObj(at -> Map.of("depot", "d000", "at", at)).toList();
-    return new Drafts(genesis, Modules.NONE)
+    return new Drafts(genesis, Modules.NONE::link)
         .trial(Json.tree(Map.of("source", source, "facts", Map.of("scan", scans))), () -> {});
   }
 }

@@ -250,6 +250,11 @@ public final class Answers {
     return identity.orElse(fleetIdentity) == fleetIdentity;
   }
 
+  /** Empty if the id is malformed, or its program has gone. */
+  public static Optional<Deployment> programOfSeal(String seal, Fleet fleet) {
+    return SealId.parse(seal).flatMap(id -> fleet.withOrigin(id.program()).findFirst());
+  }
+
   public Tally.Evidence evidence(String seal) {
     return SealId.parse(seal)
         .filter(id -> isThisFleet(id.fleet()))

@@ -99,7 +99,8 @@ record Additions(Genesis genesis, Workers workers, NameGuard names) {
                     draft.since(),
                     add.exactSince(),
                     add.author(),
-                    draft.options())),
+                    draft.options(),
+                    add.readers())),
         reason -> done.accept(new Added(Catalog.Outcome.REFUSED, Optional.of(reason))));
   }
 

@@ -19,8 +19,24 @@ public sealed interface Change {
       long since,
       boolean exactSince,
       String author,
-      ProgramOptions options)
+      ProgramOptions options,
+      Optional<Groups> readers)
       implements Change {
+    /** Open to all readers. */
+    public AddProgram(
+        String name,
+        String source,
+        long since,
+        boolean exactSince,
+        String author,
+        ProgramOptions options) {
+      this(name, source, since, exactSince, author, options, Optional.empty());
+    }
+
+    public AddProgram withReaders(Optional<Groups> groups) {
+      return new AddProgram(name, source, since, exactSince, author, options, groups);
+    }
+
     public AddProgram(String name, String source, long since, boolean exactSince, String author) {
       this(name, source, since, exactSince, author, ProgramOptions.DEFAULT);
     }
@@ -33,7 +49,7 @@ public sealed interface Change {
     public AddProgram with(CompiledProgram compiled) {
       long earliest = compiled.lookBack().earliest();
       return new AddProgram(
-          name, source, earliest, exactSince, author, options.withCompiled(compiled));
+          name, source, earliest, exactSince, author, options.withCompiled(compiled), readers);
     }
 
     public StartPoint startPoint() {
@@ -41,7 +57,7 @@ public sealed interface Change {
     }
 
     public AddProgram with(ProgramOptions chosen) {
-      return new AddProgram(name, source, since, exactSince, author, chosen);
+      return new AddProgram(name, source, since, exactSince, author, chosen, readers);
     }
   }
 
@@ -250,6 +266,12 @@ public sealed interface Change {
 
   /** Refused if the module is another's, or if a module imports it. */
   record RemoveModule(String name, String by, boolean admin) implements Change {}
+
+  /** With no groups it opens the program. Refused if the program has gone. */
+  record SetReaders(long origin, Optional<Groups> groups) implements Change {}
+
+  /** With no groups it opens the stream or static relation. */
+  record SetGrant(String relation, Optional<Groups> groups) implements Change {}
 
   /** For a fleet that was founded without a blinding key. Refused if it has another. */
   record RecordBlindingKey(long fingerprint) implements Change {}

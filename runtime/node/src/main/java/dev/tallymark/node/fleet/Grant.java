@@ -7,6 +7,9 @@ public sealed interface Grant {
   /** Manages programs and reads answers, but no stored fact. */
   record Analyst() implements Grant {}
 
+  /** Reads programs, their answers and their seals. It runs no rules. */
+  record Reader() implements Grant {}
+
   /** Reads metrics and nothing else. A scraper shows it to every node, a stolen one too. */
   record Monitor() implements Grant {}
 

@@ -77,6 +77,7 @@ public final class LostChanges {
         .certifiedSince()
         .forEach((node, since) -> changes.add(new Change.RevokeCertificates(node, since)));
     addSchemaChanges(changes);
+    addRestrictions(changes);
     addProgramChanges(changes);
     changes.add(
         new Change.NarrowGap(VersionGap.between(genesis, backup, gap.resumedAt(), gap.reign())));
@@ -208,6 +209,43 @@ public final class LostChanges {
         && (held.revision() == gap.schemaRevision() || held.source().equals(wanted.source()));
   }
 
+  /** What was opened in the gap is not opened again: that is safe, and its owner will notice. */
+  private void addRestrictions(List<Change> changes) {
+    Restrictions lost = backup.revisions().restrictions();
+    Restrictions held = current.revisions().restrictions();
+    lost.grants()
+        .forEach(
+            (relation, groups) -> {
+              if (isRestrictionLost(Resource.grant(relation), held.grantOn(relation))) {
+                changes.add(new Change.SetGrant(relation, Optional.of(groups)));
+              }
+            });
+    lost.readers()
+        .forEach(
+            (name, groups) -> {
+              if (current.programs().get(name) instanceof Deployment program
+                  && program.origin() <= gap.after()
+                  && backup.withOrigin(program.origin()).anyMatch(same -> same.name().equals(name))
+                  && isRestrictionLost(Resource.program(name), held.readersOf(name))) {
+                changes.add(new Change.SetReaders(program.origin(), Optional.of(groups)));
+              }
+            });
+  }
+
+  private boolean isRestrictionLost(Resource resource, Optional<Groups> now) {
+    return changedSinceParting(backup, resource)
+        && (now.isEmpty() || !changedSinceParting(current, resource));
+  }
+
+  private boolean changedSinceParting(Fleet fleet, Resource resource) {
+    return fleet
+        .revisions()
+        .stamps()
+        .of(resource)
+        .filter(stamp -> stamp.version() > parting().after())
+        .isPresent();
+  }
+
   private void addProgramChanges(List<Change> changes) {
     for (Deployment held : current.programs().values()) {
       Deployment kept = backup.programs().get(held.name());
@@ -254,7 +292,7 @@ public final class LostChanges {
   }
 
   /** The depots have passed its ids, so each run gets a new one. */
-  private static Change adding(Deployment program) {
+  private Change adding(Deployment program) {
     List<Deployment> earlier =
         program.earlierRuns().stream()
             .map(
@@ -265,6 +303,12 @@ public final class LostChanges {
     ProgramOptions options =
         program.withEarlierRuns(earlier).options().withPrevious(Optional.empty());
     return new Change.AddProgram(
-        program.name(), program.source(), program.since(), false, program.author(), options);
+        program.name(),
+        program.source(),
+        program.since(),
+        false,
+        program.author(),
+        options,
+        backup.revisions().restrictions().readersOf(program.name()));
   }
 }

@@ -136,6 +136,7 @@ public final class OldTables {
         revisions.fences(),
         revisions.removed(),
         revisions.stamps(),
-        revisions.modules());
+        revisions.modules(),
+        revisions.restrictions());
   }
 }

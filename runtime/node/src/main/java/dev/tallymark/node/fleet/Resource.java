@@ -40,6 +40,10 @@ public record Resource(String key) {
     return new Resource(MODULE + name);
   }
 
+  public static Resource grant(String relation) {
+    return new Resource("grant " + relation);
+  }
+
   boolean isModule() {
     return key.startsWith(MODULE);
   }
@@ -66,6 +70,9 @@ public record Resource(String key) {
               .toList();
       case Change.PutModule put -> List.of(module(put.name()));
       case Change.RemoveModule _ -> List.of(FREE_MODULE_NAMES);
+      case Change.SetReaders set ->
+          after.withOrigin(set.origin()).map(one -> program(one.name())).toList();
+      case Change.SetGrant set -> List.of(grant(set.relation()));
       case Change.Retain _ -> List.of(RETENTION);
       case Change.ExtendSchema _ -> List.of(SCHEMA);
       case Change.CapDisclosures _, Change.RecordBlindingKey _ -> List.of(BLINDING);

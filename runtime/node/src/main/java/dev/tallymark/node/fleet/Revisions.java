@@ -9,22 +9,24 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The catalog's later tables of static relations, its modules, the replacements that are under way,
- * the names that have been given up, and when each resource was last changed.
+ * The catalog's later tables of static relations, its modules and restrictions, the replacements
+ * that are under way, the names that have been given up, and when each resource was last changed.
  */
 public record Revisions(
     SortedMap<String, StaticTable> tables,
     SortedMap<String, AnswerFence> fences,
     RemovedNames removed,
     ChangeStamps stamps,
-    Modules modules) {
+    Modules modules,
+    Restrictions restrictions) {
   public static final Revisions NONE =
       new Revisions(
           Collections.emptySortedMap(),
           Collections.emptySortedMap(),
           RemovedNames.NONE,
           ChangeStamps.NONE,
-          Modules.NONE);
+          Modules.NONE,
+          Restrictions.NONE);
 
   /** All tables together, compressed. A whole fleet must fit one message. */
   public static final int MAX_TABLE_BYTES = 4 << 20;
@@ -81,31 +83,43 @@ public record Revisions(
   public Revisions with(StaticTable table) {
     var more = new TreeMap<>(tables);
     more.put(table.key(), table);
-    return new Revisions(Collections.unmodifiableSortedMap(more), fences, removed, stamps, modules);
+    return new Revisions(
+        Collections.unmodifiableSortedMap(more), fences, removed, stamps, modules, restrictions);
   }
 
   Revisions with(AnswerFence fence) {
     var more = new TreeMap<>(fences);
     more.put(fence.key(), fence);
-    return new Revisions(tables, Collections.unmodifiableSortedMap(more), removed, stamps, modules);
+    return new Revisions(
+        tables, Collections.unmodifiableSortedMap(more), removed, stamps, modules, restrictions);
   }
 
   Revisions without(AnswerFence fence) {
     var fewer = new TreeMap<>(fences);
     fewer.remove(fence.key());
     return new Revisions(
-        tables, Collections.unmodifiableSortedMap(fewer), removed, stamps, modules);
+        tables, Collections.unmodifiableSortedMap(fewer), removed, stamps, modules, restrictions);
   }
 
   Revisions withRemoved(String program, long version) {
-    return new Revisions(tables, fences, removed.with(program, version), stamps, modules);
+    return new Revisions(
+        tables,
+        fences,
+        removed.with(program, version),
+        stamps,
+        modules,
+        restrictions.withReaders(program, Optional.empty()));
   }
 
   Revisions with(ChangeStamps newer) {
-    return new Revisions(tables, fences, removed, newer, modules);
+    return new Revisions(tables, fences, removed, newer, modules, restrictions);
   }
 
   Revisions with(Modules newer) {
-    return new Revisions(tables, fences, removed, stamps, newer);
+    return new Revisions(tables, fences, removed, stamps, newer, restrictions);
+  }
+
+  Revisions with(Restrictions newer) {
+    return new Revisions(tables, fences, removed, stamps, modules, newer);
   }
 }

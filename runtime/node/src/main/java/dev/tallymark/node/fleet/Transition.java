@@ -94,6 +94,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ExtendSchema(SchemaChanges next) -> extendSchema(fleet, next);
       case Change.PutModule put -> Modules.put(fleet, put);
       case Change.RemoveModule remove -> Modules.remove(fleet, remove);
+      case Change.SetReaders set -> Restrictions.setReaders(fleet, set);
+      case Change.SetGrant set -> Restrictions.setGrant(fleet, set);
       case Change.Retain retain -> retain(fleet, retain);
       case Change.Expire expire -> expire(fleet, expire);
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
@@ -160,7 +162,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
             add.author(),
             reign,
             add.options());
-    return VersionChanges.add(fleet, draft, reign);
+    return Restrictions.ofNewProgram(VersionChanges.add(fleet, draft, reign), add);
   }
 
   private static long size(String source, Optional<Outline> outline) {

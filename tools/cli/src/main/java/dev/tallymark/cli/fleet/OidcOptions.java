@@ -29,8 +29,15 @@ final class OidcOptions {
   @Option(
       names = "--oidc-roles-claim",
       paramLabel = "CLAIM",
-      description = "Where they have `tallymark-analyst` or `tallymark-admin` (default: roles).")
+      description =
+          "Where they have `tallymark-reader`, `tallymark-analyst` or `tallymark-admin` (default: roles).")
   private String rolesClaim = "roles";
+
+  @Option(
+      names = "--oidc-groups-claim",
+      paramLabel = "CLAIM",
+      description = "Where they have the person's groups (default: groups).")
+  private String groupsClaim = Provider.GROUPS_CLAIM;
 
   void write(FleetDir dir) throws IOException {
     if (issuer == null) {
@@ -45,7 +52,9 @@ final class OidcOptions {
                 "sub",
                 rolesClaim,
                 "tallymark-analyst",
-                "tallymark-admin")
+                "tallymark-admin",
+                Optional.of(Provider.READER_ROLE),
+                Optional.of(groupsClaim))
             .checked());
   }
 }

@@ -2,6 +2,8 @@ package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.Refused;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,13 @@ public final class DeployCommand extends RemoteCommand {
       description =
           "Where the joins and counts of one depot run: depots or shards. Default: on the shards if they would crowd a depot.")
   private @Nullable String localWork;
+
+  @Option(
+      names = "--readers",
+      paramLabel = "GROUP",
+      split = ",",
+      description = "Only these groups, you and admins may read it. Default: everybody.")
+  private List<String> readers = List.of();
 
   // Changes a running program while its subscribers stay connected. It is off so that a name that
   // is taken is refused, and no program is changed by mistake. Turn it on to deploy a new version.
@@ -147,6 +156,8 @@ public final class DeployCommand extends RemoteCommand {
     if (localWork != null) {
       query.add("local_work=" + localWork);
     }
+    readers.forEach(
+        group -> query.add("readers=" + URLEncoder.encode(group, StandardCharsets.UTF_8)));
     return query.toString();
   }
 

@@ -16,13 +16,14 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "programs",
     description =
-        "Lists, shows, deletes and resumes programs, and changes their priority or version.",
+        "Lists, shows, deletes and resumes programs, and changes their priority, readers or version.",
     subcommands = {
       ProgramsCommand.ListAll.class,
       ProgramsCommand.Show.class,
       ProgramsCommand.Delete.class,
       ProgramsCommand.Resume.class,
       ProgramsCommand.Priority.class,
+      RestrictionCommands.Readers.class,
       VersionCommands.Versions.class,
       VersionCommands.Restore.class,
       CompareCommand.class
@@ -50,8 +51,8 @@ public final class ProgramsCommand extends Family {
               table.row(
                   one.path("name").asString(),
                   one.path("author").asString(),
-                  DeployCommand.answers(one),
-                  state(one)));
+                  one.has("id") ? DeployCommand.answers(one) : "",
+                  one.has("id") ? state(one) : "restricted"));
       return show(
           reply,
           programs.isEmpty()
@@ -85,6 +86,7 @@ public final class ProgramsCommand extends Family {
               .row("version", program.path("version").asString())
               .row("gives", DeployCommand.answers(program))
               .row("priority", program.path("priority").asString())
+              .row("readers", RestrictionCommands.who(program.path("readers")))
               .row("state", state(program));
       program
           .path("stopped_twins")

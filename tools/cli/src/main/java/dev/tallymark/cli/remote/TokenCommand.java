@@ -3,6 +3,7 @@ package dev.tallymark.cli.remote;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +32,7 @@ public final class TokenCommand extends Family {
     @Override
     Exit run(Fleet fleet) throws IOException, InterruptedException {
       JsonNode reply = fleet.asAdmin().get(TOKENS);
-      var table = new Table("ID", "NAME", "ROLE", "EXPIRES");
+      var table = new Table("ID", "NAME", "ROLE", "EXPIRES", "GROUPS");
       reply
           .path("tokens")
           .valueStream()
@@ -44,7 +45,8 @@ public final class TokenCommand extends Family {
                       one.path("id").asString(),
                       one.path("name").asString(),
                       role(one),
-                      expiry(one)));
+                      expiry(one),
+                      RestrictionCommands.names(one.path("groups"))));
       return show(reply, () -> table.print(out()));
     }
   }
@@ -64,7 +66,7 @@ public final class TokenCommand extends Family {
         names = "--role",
         paramLabel = "ROLE",
         description =
-            "analyst (the default), admin or monitor. With --depot: scanner, which only appends, or depot (the default), which also closes and audits.")
+            "analyst (the default), reader, admin or monitor. With --depot: scanner, which only appends, or depot (the default), which also closes and audits.")
     private @Nullable String role;
 
     @Option(
@@ -79,6 +81,13 @@ public final class TokenCommand extends Family {
         description = "Such as 12h, or never. Default: 90d.")
     private @Nullable String life;
 
+    @Option(
+        names = {"--groups", "--group"},
+        paramLabel = "GROUP",
+        split = ",",
+        description = "The groups that its bearer is in, for `programs readers` and `grant`.")
+    private List<String> groups = List.of();
+
     @Override
     Exit run(Fleet fleet) throws IOException, InterruptedException {
       String chosen = Objects.requireNonNullElse(role, depot == null ? "analyst" : "depot");
@@ -86,6 +95,7 @@ public final class TokenCommand extends Family {
         throw Failure.usage("The roles scanner and depot take --depot, and no other does.");
       }
       ObjectNode body = Json.object().put("name", name).put("depot", depot).put("role", chosen);
+      body.set("groups", Json.tree(groups));
       if ("never".equals(life)) {
         body.putNull("expires");
       } else if (life != null) {
@@ -127,7 +137,10 @@ public final class TokenCommand extends Family {
           () ->
               say(
                   "%s (%s). Expires: %s."
-                      .formatted(me.path("name").asString(), role(me), expiry(me))));
+                          .formatted(me.path("name").asString(), role(me), expiry(me))
+                      + (me.path("groups").isEmpty()
+                          ? ""
+                          : " Groups: " + RestrictionCommands.names(me.path("groups")) + ".")));
     }
   }
 

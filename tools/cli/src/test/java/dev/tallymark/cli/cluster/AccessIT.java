@@ -72,6 +72,7 @@ class AccessIT {
     roles.put(
         "other-depot", issue("far", "\"depot\", \"depot\": \"d001\"").get("token").asString());
     roles.put("monitor", issue("prometheus", "\"monitor\"").get("token").asString());
+    roles.put("reader", issue("rob", "\"reader\"").get("token").asString());
     roles.put("analyst", cluster.analystToken());
     roles.put("analyst by sign-in", provider.sign(provider.claims("ann", "tallymark-analyst")));
     roles.put("admin", cluster.adminToken());
@@ -85,7 +86,9 @@ class AccessIT {
         for (var role : roles.entrySet()) {
           Shell.eventually(
               "a token to reach " + name,
-              () -> !role.getKey().matches(".*depot|monitor") || isKnown(node.as(role.getValue())));
+              () ->
+                  !role.getKey().matches(".*depot|monitor|reader")
+                      || isKnown(node.as(role.getValue())));
           int status = node.as(role.getValue()).call(call[0], call[1], "?").status();
           assertThat(status == 401 || status == 403 ? status : 0)
               .as("%s at %s as %s gave %s", route.getKey(), name, role.getKey(), status)
@@ -325,6 +328,7 @@ class AccessIT {
         role.startsWith("admin")
             || allowed.equals("any-token")
             || role.startsWith(allowed)
+            || (allowed.equals("reader") && role.startsWith("analyst"))
             || (allowed.equals("any-depot") && role.endsWith("depot"));
     return may ? 0 : 403;
   }

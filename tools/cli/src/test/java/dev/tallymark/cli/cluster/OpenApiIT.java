@@ -125,6 +125,13 @@ class OpenApiIT {
     api.call(tally, "GET", "/v1/modules", "", 200);
     api.call(tally, "GET", "/v1/modules/numbers", "", 200);
     api.call(tally, "DELETE", "/v1/modules/numbers", "", 204);
+
+    api.call(tally, "PUT", "/v1/grants/customs", "{\"groups\": [\"finance\"]}", 200);
+    api.call(tally, "GET", "/v1/grants", "", 200);
+    api.call(tally, "GET", "/v1/grants/customs", "", 200);
+    api.call(tally, "PUT", "/v1/grants/customs", "{\"groups\": null}", 200);
+    api.call(tally, "PUT", "/v1/programs/missing/readers", "{\"groups\": null}", 200);
+    api.call(tally, "GET", "/v1/programs/missing/readers", "", 200);
     api.call(tally, "GET", "/v1/fleet/programs", "", 200);
     api.call(tally, "DELETE", "/v1/programs/other", "", 204);
     api.call(tally, "GET", "/v1/programs/other", "", 404);

@@ -1,0 +1,98 @@
+import { useMutation } from "@tanstack/react-query";
+import { Lock, LockOpen } from "lucide-react";
+import { useState } from "react";
+import { programPath, text } from "../api/http";
+import { cache, useGrants, useMe } from "../api/queries";
+import type { Program } from "../api/types";
+import { Dialog } from "../ui/Bits";
+import { Notice } from "../ui/States";
+import { useMayChange } from "./Actions";
+
+export function Readers({ program }: { program: Program }) {
+  return (
+    <Restriction
+      name={program.name}
+      path={`${programPath(program.name)}/readers`}
+      groups={program.readers ?? null}
+      always="Its author and admins"
+      mayChange={useMayChange(program)}
+    />
+  );
+}
+
+export function Grant({ relation }: { relation: string }) {
+  const grants = useGrants().data;
+  return (
+    <Restriction
+      name={relation}
+      path={`grants/${encodeURIComponent(relation)}`}
+      groups={grants?.find((one) => one.name === relation)?.groups ?? null}
+      always="Admins"
+      mayChange={useMe().data?.role === "admin"}
+    />
+  );
+}
+
+/** With null for `groups`, everybody may read it. */
+type Props = { name: string; path: string; groups: string[] | null; always: string };
+
+function Restriction(props: Props & { mayChange: boolean }) {
+  const { name, groups, mayChange } = props;
+  const [asking, setAsking] = useState(false);
+  if (!mayChange && !groups) return null;
+  return (
+    <>
+      <button
+        aria-label={`Who may read ${name}`}
+        title={`Who may read ${name}`}
+        disabled={!mayChange}
+        onClick={() => setAsking(true)}
+      >
+        {groups ? <Lock /> : <LockOpen />} {groups?.join(", ")}
+      </button>
+      {asking && <ChooseGroups {...props} onClose={() => setAsking(false)} />}
+    </>
+  );
+}
+
+function ChooseGroups({ name, path, groups, always, onClose }: Props & { onClose: () => void }) {
+  const [restricted, setRestricted] = useState(!!groups);
+  const [typed, setTyped] = useState(groups?.join("\n") ?? "");
+  const names = typed.split("\n").flatMap((line) => line.trim() || []);
+  const save = useMutation({
+    mutationFn: () =>
+      text(path, { method: "PUT", body: JSON.stringify({ groups: restricted ? names : null }) }),
+    onSuccess: () =>
+      Promise.all(
+        ["fleet/programs", "grants"].map((key) => cache.refetchQueries({ queryKey: [key] })),
+      ).then(onClose),
+  });
+  return (
+    <Dialog title={`Who may read ${name}?`} onClose={onClose} onSubmit={save.mutate}>
+      <label className="choice">
+        <input
+          type="checkbox"
+          checked={restricted}
+          onChange={(event) => setRestricted(event.target.checked)}
+        />
+        Restrict it
+      </label>
+      {restricted && (
+        <label>
+          Groups, one on each line
+          <textarea rows={3} value={typed} onChange={(event) => setTyped(event.target.value)} />
+          <small>{always} need not be in one.</small>
+        </label>
+      )}
+      {save.error && <Notice tone="bad">{save.error.message}</Notice>}
+      <footer>
+        <button type="button" onClick={onClose}>
+          Cancel
+        </button>
+        <button className="primary" disabled={save.isPending}>
+          Save
+        </button>
+      </footer>
+    </Dialog>
+  );
+}
