@@ -2,10 +2,12 @@ package dev.tallymark.analyzer.place;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -34,6 +36,13 @@ final class ArrangeKeyedSteps {
   private record Input(Send.ByKey send, StreamSelection selection) {
     ArrangementSpec spec() {
       return selection.spec(selection.subjectInHead());
+    }
+
+    /** Whether hardly more rows leave the depots for it, beside those that leave for these. */
+    boolean addsFewRowsTo(List<Input> others) {
+      return selection.keepsMostGuardedRows()
+          || others.stream()
+              .anyMatch(one -> one.selection.keepsMostGuardedRows() && one.spec().covers(spec()));
     }
   }
 
@@ -67,7 +76,8 @@ final class ArrangeKeyedSteps {
     for (Send send : depots.sends) {
       if (send instanceof Send.ByKey byKey && !isSentByShards(send.relation(), outlines)) {
         StreamSelection.of(send.relation(), depots.steps, feeds, names)
-            .filter(selection -> isBroadBySubject(selection, byKey, layout))
+            .filter(selection -> isBySubject(selection, byKey, layout))
+            .filter(one -> one.keepsMostGuardedRows() || readsNoTable(one, byKey, names.copy()))
             .ifPresent(
                 selection ->
                     groups
@@ -79,7 +89,11 @@ final class ArrangeKeyedSteps {
     }
 
     var arranged = new ArrayList<Arranged>();
-    for (List<Input> inputs : groups.values()) {
+    for (List<Input> group : groups.values()) {
+      List<Input> inputs = group.stream().filter(input -> input.addsFewRowsTo(group)).toList();
+      if (inputs.isEmpty()) {
+        continue;
+      }
       Outline stage = outlines.get(inputs.getFirst().send.stage());
       // An earlier group may have added a table to this stage.
       new ArrangeKeyedSteps(depots, stage, inputs, ArrangeInputs.feedsOf(outlines, ambient, names))
@@ -96,12 +110,20 @@ final class ArrangeKeyedSteps {
         .anyMatch(send -> !(send instanceof Send.Answer) && send.relation().equals(relation));
   }
 
-  private static boolean isBroadBySubject(
+  /** Recomputed steps cannot read a static relation. */
+  private static boolean readsNoTable(StreamSelection selection, Send send, Namespace names) {
+    ArrangementSpec spec = selection.spec(selection.subjectInHead());
+    return Literals.atoms(selection.unfold(names.whole(send.relation()), "", spec, names)).size()
+        == 1;
+  }
+
+  private static boolean isBySubject(
       StreamSelection selection, Send.ByKey send, Layout.Fleet layout) {
     int subject = selection.subjectInHead();
     return subject >= 0
         && (layout.shards() == 1 || send.key().equals(List.of(subject)))
-        && selection.keepsMostGuardedRows()
+        && (selection.keepsMostGuardedRows()
+            || (layout.localWork() == LocalWork.ALL_ON_SHARDS && !selection.hasClock()))
         && selection.worksOnTokens()
         && !selection.isPinned(subject, layout.localWork());
   }
@@ -118,6 +140,9 @@ final class ArrangeKeyedSteps {
     }
 
     List<Input> used = inputs.stream().filter(in -> tables.contains(in.send.relation())).toList();
+    if (!used.stream().allMatch(input -> input.addsFewRowsTo(used))) {
+      return Optional.empty();
+    }
     ArrangementSpec spec =
         used.stream().map(Input::spec).reduce(ArrangeKeyedSteps::covering).orElseThrow();
     List<Input> numbered =

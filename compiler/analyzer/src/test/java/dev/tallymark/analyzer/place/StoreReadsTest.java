@@ -49,6 +49,18 @@ class StoreReadsTest {
   }
 
   @Test
+  void aCountForEachParcelIsRecomputedWholeUnderAStart() {
+    String text =
+        """
+        .decl seen(p: symbol, t: time, w: time)
+        seen(p, t, w) :- scan{parcel: p, at: t}, w = bucket(t, 8h).
+        out(p, w) :- seen(p, _, w), count : { seen(p, _, w) } >= 9.""";
+    Plan plan = plan(OUT + text, LocalWork.ALL_ON_SHARDS, StartPoint.at(NOW));
+
+    assertThat(reads(plan)).singleElement().matches(read -> read.keyed().isPresent());
+  }
+
+  @Test
   void aStartAddsNoArrangementOfTheLinksOfARecursion() {
     Plan plan =
         plan(
