@@ -238,6 +238,7 @@ final class ArrangedTable implements RowSource {
 
     private byte[] key = {};
     private long position = Arrangement.NONE;
+    private long firstPosition;
 
     // Of a hot key: the entry that was looked at last, and some that follow it.
     private ClockIndex.@Nullable Entry last;
@@ -254,6 +255,7 @@ final class ArrangedTable implements RowSource {
       key = wanted;
       from = Math.max(earliest, since);
       through = latest;
+      firstPosition = arrangement.firstPositionOf(from);
       position = found.lastRow();
       last = found.isHot() ? new ClockIndex.Entry(found.id(), from, Arrangement.NONE) : null;
       ahead = Collections.emptyIterator();
@@ -271,7 +273,7 @@ final class ArrangedTable implements RowSource {
     }
 
     private byte @Nullable [] nextByLink() {
-      while (position >= arrangement.tail()) {
+      while (position >= Math.max(firstPosition, arrangement.tail())) {
         steps++;
         long current = position;
         long clock = arrangement.get(current, arrangement.clockColumn());

@@ -46,6 +46,7 @@ public final class Arrangement {
   private final RowExpiry expiry;
 
   private final NextRows nextRows;
+  private final ClockPeaks peaks;
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
   private final SiftFamilies families = new SiftFamilies();
@@ -75,6 +76,7 @@ public final class Arrangement {
     var stream = (Relation.Stream) schema.streams().get(spec.stream()).kind();
     expiry = new RowExpiry(table, stream.offsite());
     nextRows = new NextRows(this);
+    peaks = new ClockPeaks(segments);
   }
 
   /** The arrangement as it was flushed, here or on a peer. It maps the files, and reads no row. */
@@ -146,6 +148,7 @@ public final class Arrangement {
 
   /** Tells those who listen of the rows from this position on. */
   private void announce(long first) {
+    peaks.noteRowsFrom(first);
     watches.hear(first, head(), position -> hashOfKey(get(position, keyColumn())), context.workers);
     var _ = nextRows.extend(2 * (head() - first));
   }
@@ -157,7 +160,9 @@ public final class Arrangement {
 
   /** Drops the oldest segment if its clocks are all earlier than the floor, and says if it did. */
   public boolean dropOldestBelow(long floor) {
-    return expiry.dropOldestBelow(floor);
+    boolean dropped = expiry.dropOldestBelow(floor);
+    peaks.noteDrop();
+    return dropped;
   }
 
   /** Whether only a copy of the other rows can rid it of some that an offsite limit forbids. */
@@ -181,6 +186,11 @@ public final class Arrangement {
   /** Every position below this one has been dropped. */
   public long tail() {
     return segments.tail();
+  }
+
+  /** No row with this clock or a later one lies before the result, which is not below the tail. */
+  long firstPositionOf(long clock) {
+    return peaks.firstPositionOf(clock);
   }
 
   /** The position of the next row. */

@@ -121,12 +121,15 @@ sealed interface BatchOperator {
       long[] lacking = batch.vector(2);
       Selection walking = batch.searching;
       walking.copy(selection);
+      long earliest = Long.MAX_VALUE;
       for (int i = 0; i < walking.size; i++) {
         int slot = walking.slots[i];
+        earliest = Math.min(earliest, least[i]);
         leastBySlot[slot] = least[i];
         lacking[slot] = count;
         batch.partners[slot] = batch.positions[slot];
       }
+      long first = own.firstPositionOf(earliest);
       for (int step = 0; step <= batch.limits.probeSteps() && walking.size > 0; step++) {
         long[] clocks = batch.vector(3);
         batch.readPartners(own, own.clockColumn(), walking, clocks);
@@ -135,7 +138,7 @@ sealed interface BatchOperator {
         for (int i = 0; i < walking.size; i++) {
           int slot = walking.slots[i];
           lacking[slot] -= clocks[i] >= leastBySlot[slot] ? 1 : 0;
-          boolean goesOn = lacking[slot] > 0 && batch.partners[slot] >= own.tail();
+          boolean goesOn = lacking[slot] > 0 && batch.partners[slot] >= first;
           batch.settled[slot] = goesOn || lacking[slot] <= 0;
           walking.slots[kept] = slot;
           kept += goesOn ? 1 : 0;
@@ -171,6 +174,8 @@ sealed interface BatchOperator {
        * It may overlook those that came after the row, because they are sifted too, and find it.
        */
       ONLY_BACK,
+      /** The same, without the row itself. */
+      ONLY_EARLIER,
       /** A few that came just before the row, which need no search for its key, and then all. */
       PREVIOUS_FIRST,
       /** The same with its {@link NextRows}. */
@@ -200,6 +205,12 @@ sealed interface BatchOperator {
       Selection searching = batch.searching;
       selection.mark(batch.settled, false);
       searching.copy(selection);
+      batch.firstPartner =
+          searched.firstPositionOf(PartnerClocks.least(conditions, batch, selection));
+      if (batch.firstPartner == searched.head()) {
+        selection.keepWhere(batch.settled, !negated);
+        return;
+      }
       boolean goesForward = walk == Walk.NEXT_FIRST && !own.nextRows().isEmpty();
       if (own == searched && (goesForward || walk == Walk.PREVIOUS_FIRST)) {
         startAtOwnRows(batch);
@@ -210,6 +221,9 @@ sealed interface BatchOperator {
       }
       if (own == searched && walk == Walk.ONLY_BACK) {
         startAtOwnRows(batch);
+      } else if (own == searched && walk == Walk.ONLY_EARLIER) {
+        startAtOwnRows(batch);
+        stepOn(batch, false);
       } else if (searching.size > 0) {
         recallLastRows(batch, searching);
         dropExhausted(batch, searching);
@@ -297,7 +311,7 @@ sealed interface BatchOperator {
       int kept = 0;
       for (int i = 0; i < selection.size; i++) {
         slots[kept] = slots[i];
-        kept += batch.partners[slots[i]] >= searched.tail() ? 1 : 0;
+        kept += batch.partners[slots[i]] >= batch.firstPartner ? 1 : 0;
       }
       selection.size = kept;
     }

@@ -70,6 +70,14 @@ public final class RowBatch {
   final boolean[] settled;
   private final List<long[]> vectors = new ArrayList<>();
 
+  // By slot, the last partner whose clock was read, and that clock.
+  private final long[] clockedPartners;
+  private final long[] partnerClocks;
+  private long clockedArrangement = -1;
+
+  /** During a lookup, no partner that can match lies before this position. */
+  long firstPartner;
+
   /** How many values the operators have read or computed. */
   long work;
 
@@ -99,6 +107,8 @@ public final class RowBatch {
     probe = new KeyProbe(capacity);
     positions = new long[capacity];
     partners = new long[capacity];
+    clockedPartners = new long[capacity];
+    partnerClocks = new long[capacity];
     passed = new boolean[capacity];
     settled = new boolean[capacity];
   }
@@ -149,6 +159,10 @@ public final class RowBatch {
 
   /** One column of the partners of some slots. Their cache misses overlap. */
   void readPartners(Arrangement searched, int column, Selection some, long[] into) {
+    boolean areClocks = column == searched.clockColumn();
+    if (areClocks && recallClocks(searched, some, into)) {
+      return;
+    }
     long sum = 0;
     for (int i = 0; i < some.size; i++) {
       sum += searched.touch(partners[some.slots[i]], column);
@@ -157,6 +171,25 @@ public final class RowBatch {
     for (int i = 0; i < some.size; i++) {
       into[i] = searched.get(partners[some.slots[i]], column);
     }
+    for (int i = 0; areClocks && i < some.size; i++) {
+      clockedPartners[some.slots[i]] = partners[some.slots[i]];
+      partnerClocks[some.slots[i]] = into[i];
+    }
+  }
+
+  /** A window has two ends, so most lookups ask twice. Says whether it had them all. */
+  private boolean recallClocks(Arrangement searched, Selection some, long[] into) {
+    if (clockedArrangement != searched.serial()) {
+      clockedArrangement = searched.serial();
+      Arrays.fill(clockedPartners, Arrangement.NONE);
+    }
+    for (int i = 0; i < some.size; i++) {
+      if (clockedPartners[some.slots[i]] != partners[some.slots[i]]) {
+        return false;
+      }
+      into[i] = partnerClocks[some.slots[i]];
+    }
+    return true;
   }
 
   /** Replaces the partners of some slots by the previous rows of their keys. */

@@ -118,22 +118,26 @@ final class RowMembers {
     vectors = new long[values.length + (inputs == null ? 0 : inputs.length)][];
   }
 
-  /**
-   * Drops the batch's rows that fail a filter and computes the others, unless some arithmetic
-   * fails.
-   */
-  void prepare(RowBatch batch) {
-    hasVectors = false;
+  /** Drops the batch's rows that fail a filter, unless some arithmetic fails. */
+  void filter(RowBatch batch) {
     try {
       for (Filter filter : filters) {
         filter.apply(batch, batch.rows);
       }
-      for (int i = 0; i < vectors.length; i++) {
-        vectors[i] = expression(i).evaluate(batch, batch.rows, i);
-      }
       hasVectors = true;
     } catch (ArithmeticException _) {
-      // Each row is then computed by itself.
+      hasVectors = false;
+    }
+  }
+
+  /** Computes the rows that are left. If some arithmetic fails, each is computed by itself. */
+  void prepare(RowBatch batch) {
+    try {
+      for (int i = 0; hasVectors && i < vectors.length; i++) {
+        vectors[i] = expression(i).evaluate(batch, batch.rows, i);
+      }
+    } catch (ArithmeticException _) {
+      hasVectors = false;
     }
   }
 

@@ -57,6 +57,11 @@ final class TriggerFilter {
    */
   private static final long MAX_VALUES_PER_ROW = 16_384;
 
+  /** Each further column that is read of a partner costs a cache miss. */
+  private static final Comparator<Filter> LIKELIEST_TO_FAIL =
+      Comparator.comparing((Filter one) -> one.operator() != Operator.EQUAL)
+          .thenComparing(one -> one.operator() == Operator.NOT_EQUAL);
+
   private final Map<String, ArrangedTable> tables;
   private final Map<String, List<byte[]>> statics;
   private final ArrangedTable own;
@@ -239,8 +244,7 @@ final class TriggerFilter {
       inner.filters.add(
           new Filter(Operator.GREATER_OR_EQUAL, partnerClock, new Constant(table.since())));
     }
-    // Symbols cost a second read, and most partners fail on their clocks.
-    inner.filters.sort(Comparator.comparing(filter -> filter.left().isSymbol()));
+    inner.filters.sort(LIKELIEST_TO_FAIL);
     // A variable that only the enclosing join binds must not be taken for the negation's own.
     return !lookup.negated() || (inner.isExact && given.containsAll(lookup.outer()))
         ? Optional.of(
