@@ -153,8 +153,8 @@ public final class Planner {
   private static Plan plan(Draft draft, Analysis analysis, Layout layout, Namespace names) {
     Program program = analysis.program();
     Draft recent =
-        layout instanceof Layout.Fleet
-            ? RecentInsertsInPlace.apply(draft, analysis.needs(), names)
+        layout instanceof Layout.Fleet fleet
+            ? RecentInsertsInPlace.apply(draft, analysis.needs(), fleet.localWork(), names)
             : draft;
     Draft unfolded = UnfoldNegations.apply(recent, analysis.needs(), names);
     Draft monotone = StreamThresholds.apply(unfolded, analysis, names);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.Variants;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -84,11 +86,40 @@ class HardPlacementsTest {
     }
   }
 
+  @Test
+  void aStateThatFewFactsReadIsNotKeptAndEveryPromiseIsKept() {
+    for (String shape : Variants.SEARCHED_STATES) {
+      assertThat(judgeOnShards(shape)).doesNotContain("table +");
+    }
+  }
+
+  /** Two shards can derive the same tuple of the last shape, so they may not count it. */
+  @Test
+  void shardsAggregateWhatTheyDeriveAndEveryPromiseIsKept() {
+    assertThat(Variants.SHARES)
+        .map(shape -> judgeOnShards(shape).contains("/shares"))
+        .containsExactly(true, true, true, true, false);
+  }
+
+  /** Returns its plan for two shards. */
+  private static String judgeOnShards(String shape) {
+    String program = Variants.member(shape, 2, new SplittableRandom(0));
+    judge(
+        seed -> RandomCases.lengthyAround(program, seed),
+        seed -> new Layout.Fleet(1 + seed % 3, LocalWork.ALL_ON_SHARDS));
+    var layout = new Layout.Fleet(2, LocalWork.ALL_ON_SHARDS);
+    return PlanText.of(Judge.compile(RandomCases.around(program, 0), layout).orElseThrow());
+  }
+
   private static void judge(LongFunction<Case> cases) {
+    judge(cases, seed -> seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4));
+  }
+
+  private static void judge(LongFunction<Case> cases, IntFunction<Layout> layouts) {
     int answers = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       Case subject = cases.apply(seed);
-      Layout layout = seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4);
+      Layout layout = layouts.apply(seed);
       Plan plan = Judge.compile(subject, layout).orElseThrow();
       try {
         answers += Judge.check(subject, plan, layout, seed).size();

@@ -5,6 +5,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -23,7 +24,8 @@ import java.util.Set;
  * @param variableWait present if each candidate has a deadline, which may come before its delay
  *     ends
  * @param cancels whether its rows are witnesses that the engine is handed, to cancel candidates
- * @param onlyAnswers whether the triggers without a key source lead straight to streamed answers
+ * @param leastLatestClock whatever a trigger without a key source derives, but for streamed
+ *     answers, joins rows of one key of which the latest has at least this clock
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
  * @param summary present if a few rows of each group can stand in for the others
@@ -37,7 +39,7 @@ public record ArrangedRead(
     Optional<Delay> delay,
     Optional<VariableWait> variableWait,
     boolean cancels,
-    boolean onlyAnswers,
+    long leastLatestClock,
     Optional<KeyedSteps> keyed,
     Optional<WindowedCount> count,
     Optional<RowSummary> summary,
@@ -91,7 +93,12 @@ public record ArrangedRead(
    * sides are backfilled together.
    */
   public long since(long programSince) {
-    return onlyAnswers ? programSince : Math.max(programSince, leastClock);
+    return onlyAnswers() ? programSince : Math.max(programSince, leastClock);
+  }
+
+  /** Whether the triggers without a key source lead straight to streamed answers. */
+  public boolean onlyAnswers() {
+    return leastLatestClock == Time.FOR_EVER;
   }
 
   /** The longest time for which a row is kept after its clock. */

@@ -171,9 +171,8 @@ public final class ArrangedReads {
         own.map(Watched::waiting),
         cancelling.isPresent(),
         uses.size() <= MAX_TRIGGERS
-            && uses.stream()
-                .allMatch(
-                    use -> keySource(use).isPresent() || givesOnlyAnswers(use.join, use.atom)),
+            ? uses.stream().mapToLong(this::leastLatestClock).min().orElse(Time.FOR_EVER)
+            : Time.NEVER,
         KeyedSteps.of(table, stage, schema),
         WindowedCount.of(table, stage, schema),
         RowSummary.of(table, readersOf.getOrDefault(name, List.of()), stage, schema),
@@ -192,14 +191,28 @@ public final class ArrangedReads {
         : Time.NEVER;
   }
 
+  private long leastLatestClock(Use use) {
+    if (keySource(use).isPresent() || givesOnlyAnswers(use.join, use.atom)) {
+      return Time.FOR_EVER;
+    }
+    List<Atom> rows = atomsOf(use.join.body()).stream().filter(atom -> !isFixed(atom)).toList();
+    return rows.size() > 1 && rows.stream().allMatch(row -> sharesKey(row, use.atom))
+        ? rows.stream().map(this::clockOf).mapToLong(leastClocks(use.join)::of).max().orElseThrow()
+        : Time.NEVER;
+  }
+
   private long leastClock(Use use) {
+    return leastClocks(use.join).of(clockOf(use.atom));
+  }
+
+  private LeastClocks leastClocks(Step.Join join) {
     Set<Term> clocks =
-        atomsOf(use.join.body()).stream()
+        atomsOf(join.body()).stream()
             .filter(this::isArranged)
             .map(this::clockOf)
             .filter(Variable.class::isInstance)
             .collect(Collectors.toSet());
-    return new LeastClocks(clocks, comparisonsOf(use.join.body())).of(clockOf(use.atom));
+    return new LeastClocks(clocks, comparisonsOf(join.body()));
   }
 
   /** With a second arranged atom, a derivation might be completed by a row and not by a search. */

@@ -124,8 +124,9 @@ final class PlanReports {
         String name = table.relation().name();
         String where = homes.get(stage).get(name);
         if (reads.stream()
-            .flatMap(read -> read.delay().stream())
-            .anyMatch(delay -> delay.candidates().equals(name))) {
+                .flatMap(read -> read.delay().stream())
+                .anyMatch(delay -> delay.candidates().equals(name))
+            || plan.stages().get(stage).compactions().contains(new Compaction.Recent(name, 0))) {
           continue;
         }
         // What follows from ticks alone is made as it is needed.

@@ -66,7 +66,9 @@ final class Compactions {
     for (Table table : lasting) {
       if (isCompactable(table)) {
         found.addAll(finder.superseded(table));
-      } else if (inFleet && finder.onlyPassesOn(table)) {
+      } else if (inFleet
+          && finder.onlyPassesOn(table)
+          && !found.contains(new Compaction.Recent(table.relation().name(), 0))) {
         found.add(new Compaction.Recent(table.relation().name(), RECENT_ROWS));
       }
     }

@@ -26,7 +26,7 @@ public sealed interface Compaction {
 
   /**
    * No step looks a row up, and whoever gets it next can tell a repeat. So the table holds only so
-   * many of its latest rows, which spares the network most repeats.
+   * many of its latest rows, which spares the network most repeats. It may hold none.
    */
   record Recent(String relation, int rows) implements Compaction {}
 

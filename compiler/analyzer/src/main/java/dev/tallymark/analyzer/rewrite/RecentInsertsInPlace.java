@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
@@ -34,6 +35,9 @@ import java.util.stream.Stream;
  * nothing. So an insert holds until the first fact that the delete's rule selects. A read searches
  * the facts of the last day for that, which lie in an arrangement. The state gets only the inserts
  * that have held for a day, and gets them a day late.
+ *
+ * <p>A plan that reads only the store keeps no state at all, if few facts read it. Each of those
+ * then searches all the facts of its key. A fleet chooses such a plan where it keeps them anyway.
  */
 public final class RecentInsertsInPlace {
   private static final Term DAY = new Term.Numeric(86_400_000, Type.TIME);
@@ -57,17 +61,19 @@ public final class RecentInsertsInPlace {
 
   private final Namespace names;
   private final Map<Point, Point> written;
+  private final boolean readsOnlyTheStore;
   private Draft draft;
 
-  private RecentInsertsInPlace(Draft draft, Namespace names) {
+  private RecentInsertsInPlace(Draft draft, LocalWork localWork, Namespace names) {
+    readsOnlyTheStore = localWork == LocalWork.ALL_ON_SHARDS;
     this.draft = draft;
     this.names = names;
     written = new HashMap<>(draft.written());
   }
 
   /** {@code needs} is that of the program as it was written. */
-  public static Draft apply(Draft draft, Needs needs, Namespace names) {
-    var pass = new RecentInsertsInPlace(draft, names);
+  public static Draft apply(Draft draft, Needs needs, LocalWork localWork, Namespace names) {
+    var pass = new RecentInsertsInPlace(draft, localWork, names);
     List<Clause> deleting =
         draft.clauses().stream()
             .filter(clause -> headOf(clause).startsWith("-") && clause.order().isPresent())
@@ -97,10 +103,18 @@ public final class RecentInsertsInPlace {
       return;
     }
     var clauses = new ArrayList<>(draft.clauses());
+    if (readsOnlyTheStore && readers.stream().allMatch(this::isForFewFacts)) {
+      for (Clause reader : readers) {
+        Read read = readOf(reader, inserts, deletes).orElseThrow();
+        clauses.set(clauses.indexOf(reader), searching(reader, read, insert, delete, List.of()));
+      }
+      draft = new Draft(clauses, draft.ranks(), written);
+      return;
+    }
     clauses.set(clauses.indexOf(inserting.getFirst()), delayed(inserting.getFirst(), delete));
     for (Clause reader : readers) {
       Read read = readOf(reader, inserts, deletes).orElseThrow();
-      clauses.add(recent(reader, read, insert, delete));
+      clauses.add(searching(reader, read, insert, delete, List.of(isOfTheLastDay(read))));
       // Which insert is the last in the state now depends on the deletes too.
       written.put(read.inserts.negation(), wholeRead(read));
     }
@@ -119,8 +133,25 @@ public final class RecentInsertsInPlace {
     return inserting.part(new Atom(head.relation(), withLast(key, later), head.span()), body);
   }
 
-  /** The reader's rule for the inserts of the last day. */
-  private Clause recent(Clause reader, Read read, Selection insert, Selection delete) {
+  /** If every fact of a key read all its earlier ones, a key that lives long would be quadratic. */
+  private boolean isForFewFacts(Clause reader) {
+    return reader.rule().body().stream()
+        .anyMatch(
+            literal ->
+                literal instanceof Atom fact
+                    && names.isStream(fact.relation())
+                    && fact.arguments().stream().anyMatch(Term.Symbol.class::isInstance));
+  }
+
+  private static Literal isOfTheLastDay(Read read) {
+    Variable time = read.inserts.from();
+    Term to = read.inserts.to();
+    return new Comparison(Operator.LESS_OR_EQUAL, to, dayAfter(time), Span.NOWHERE);
+  }
+
+  /** The reader's rule for the inserts that pass these tests, which it finds among the facts. */
+  private Clause searching(
+      Clause reader, Read read, Selection insert, Selection delete, List<Literal> tests) {
     Variable time = read.inserts.from();
     Term to = read.inserts.to();
     Negation whole = wholeRead(read);
@@ -133,7 +164,7 @@ public final class RecentInsertsInPlace {
     var body = new ArrayList<>(read.removedFrom(reader.rule().body()));
     body.addAll(instance(insert, read.insert.arguments()));
     body.add(new Comparison(Operator.LESS, time, to, Span.NOWHERE));
-    body.add(new Comparison(Operator.LESS_OR_EQUAL, to, dayAfter(time), Span.NOWHERE));
+    body.addAll(tests);
     body.add(held);
     return reader.part(reader.rule().head(), body);
   }

@@ -405,6 +405,48 @@ public final class Variants {
           out(p, t) :- pack{item: p, at: t}, bound(p, "d001") @ t.
           out(cat(p, d), t) :- pack{container: p, at: t}, bound(p, d) @ t + # * 1h.""");
 
+  /** Such states where few facts read them, so that the store's plan keeps none. */
+  public static final List<String> SEARCHED_STATES =
+      List.of(
+          """
+          .state latest(parcel: symbol, weight: number)
+          +latest(p, n) @ t :- scan{parcel: p, at: t, weight: n}, n != 0.
+          -latest(p, n) @ t :- scan{parcel: p, at: t, weight: m}, latest(p, n) @ t, n != m.
+          out(cat(p, to_string(n)), t) :- scan{parcel: p, depot: "d000", at: t}, t >= #, latest(p, n) @ t.""",
+          """
+          .state bound(parcel: symbol, next: symbol)
+          +bound(p, d) @ t :- move{parcel: p, next: d, at: t}.
+          -bound(p, d) @ t :- scan{parcel: p, at: t, weight: 1}, bound(p, d) @ t.
+          out(cat(p, d), t) :- pack{item: p, container: "a", at: t}, bound(p, d) @ t + #.""");
+
+  /** Aggregates of what joins and negations derive, by groups that lie on other shards. */
+  public static final List<String> SHARES =
+      List.of(
+          """
+          .decl lost(p: symbol, w: time)
+          lost(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 8), !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
+          out(to_string(n), w) :- lost(_, w), n = count : { lost(_, w) }.""",
+          """
+          .decl lost(p: symbol, d: symbol, w: time, k: number)
+          lost(p, d, w, k) :- scan{parcel: p, depot: d, at: t, weight: k}, w = bucket(t, 6),
+                              !{ move{parcel: p, at: u}, t < u, u <= t + # }.
+          out(cat(d, to_string(n)), w) :- lost(_, d, w, _), w > 3, n = sum k + 1 : { lost(_, d, w, k) }.""",
+          """
+          .decl leg(p: symbol, d: symbol, e: symbol, w: time, k: number)
+          leg(p, d, e, bucket(u, 10), u - t) :- move{parcel: p, depot: d, next: e, at: t}, scan{parcel: p, at: u},
+                                                t < u, u <= t + 3 + #.
+          out(cat(d, e, to_string(n)), w) :- leg(_, d, e, w, _), n = max k : { leg(_, d, e, w, k) }.""",
+          """
+          .decl leg(p: symbol, e: symbol, w: time)
+          leg(p, e, bucket(u, 10)) :- move{parcel: p, next: e, at: t}, scan{parcel: p, depot: e, at: u},
+                                      t < u, u <= t + 9 + #.
+          out(cat(e, to_string(n)), w) :- leg(_, e, w), n = count : { leg(_, e, w) }.""",
+          """
+          .decl leg(d: symbol, e: symbol, w: time)
+          leg(d, e, bucket(u, 10)) :- move{parcel: p, depot: d, next: e, at: t}, scan{parcel: p, at: u},
+                                      t < u, u <= t + 9 + #.
+          out(cat(e, to_string(n)), w) :- leg(_, e, w), n = count : { leg(_, e, w) }.""");
+
   /** Tables that an engine compacts for itself, beside others that it searches in place. */
   public static final List<String> COMPACTED =
       List.of(

@@ -147,6 +147,16 @@ class ArrangementsTest {
   }
 
   @Test
+  void aggregatesOfWhatTheShardsDerive() {
+    allOnShards(Variants.SHARES, 50);
+  }
+
+  @Test
+  void statesThatAreSearchedAmongTheFacts() {
+    allOnShards(Variants.SEARCHED_STATES, 25);
+  }
+
+  @Test
   void recursionsThatBeginAtAConstant() {
     for (String shape : Variants.SEEDED) {
       var source = new Source("p", Variants.member(shape, 6, new SplittableRandom(0)));

@@ -1,12 +1,14 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spares a new program the joins among rows from before its start, whose answers nobody asked for.
+ * Spares a new program the joins among rows from before its start, whose answers nobody asked for,
+ * or which its rules rule out.
  *
  * <p>An answer that is asked for has a row from after the start, and that row finds its older
  * partners if they are there when it is sifted. So older rows need no sifting for as long as no
@@ -24,6 +26,11 @@ final class HistorySkip {
     this.start = start;
   }
 
+  /** Whether nothing that is wanted follows from the old rows of this table and their like. */
+  boolean spares(ArrangedRead read) {
+    return read.leastLatestClock() > start;
+  }
+
   /** The inputs are about to sift again every row that they have not settled. */
   void reopen(List<ArrangedInput> all) {
     close();
@@ -34,7 +41,7 @@ final class HistorySkip {
     for (ArrangedInput input : all) {
       input.table().setSkippedBefore(isNew ? 0 : input.table().arrangement().head());
     }
-    if (possible && all.stream().anyMatch(one -> one.read().onlyAnswers() && one.joinsRows)) {
+    if (possible && all.stream().anyMatch(one -> spares(one.read()) && one.joinsRows)) {
       recentKeys =
           RecentKeys.join(all.stream().map(one -> one.table().arrangement()), start).orElse(null);
     }

@@ -147,7 +147,7 @@ final class SiftedInput extends ArrangedInput {
       queueNewRows();
     } else if (!plain.isEmpty()) {
       cursor = new TriggerCursor(table.arrangement(), newFilter(plain), lookaheadMillis() / 4);
-      if (read.onlyAnswers()) {
+      if (history.spares(read)) {
         cursor.consult(history);
       }
       queueFrom(firstUnsifted(), cursor);
@@ -389,7 +389,7 @@ final class SiftedInput extends ArrangedInput {
   }
 
   private void queueFrom(long clock, TriggerCursor target) {
-    if (read.onlyAnswers()) {
+    if (history.spares(read)) {
       history.queueNewRows(target, joinsRows, clock);
     } else {
       target.queueNewRows(clock);

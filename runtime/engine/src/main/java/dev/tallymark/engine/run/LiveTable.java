@@ -93,7 +93,9 @@ final class LiveTable implements Agenda.Task, Holder {
 
   /** Makes this a set of its latest rows alone. An older tuple that comes again passes for new. */
   void keepLatest(int rows) {
-    keep(null);
+    if (rows > 0) {
+      keep(null);
+    }
     mostRecent = rows;
   }
 

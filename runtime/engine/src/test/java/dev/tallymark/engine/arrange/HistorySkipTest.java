@@ -62,6 +62,23 @@ class HistorySkipTest {
   }
 
   @Test
+  void pairsThatAreNoAnswersAreSkippedOnlyIfTheRuleWantsNoOldOnes() {
+    engine =
+        startEngine(
+            """
+            .decl out(p: symbol, t: time)
+            .output out
+            out(p, u) :- sent{parcel: p, at: t}, seen{parcel: p, at: u}, u >= 1000, t < u, u < t + 5000,
+                         !{ seen{parcel: p, at: v}, u < v, v < u + 9 }.""");
+    append("sent", "old", 10);
+    append("seen", "old", 1_000);
+    engine.advance(cut(2_000, 2_000));
+    drain();
+
+    assertThat(answers).containsExactly("old");
+  }
+
+  @Test
   void withTooManyNewKeysAnOldRowIsStillSifted() {
     IntStream.range(0, 1_000).forEach(i -> append("seen", "other" + i, 2_000));
     appendOldPair("old");

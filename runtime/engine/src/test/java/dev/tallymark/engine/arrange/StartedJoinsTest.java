@@ -32,8 +32,11 @@ class StartedJoinsTest {
 
   private record Row(int stream, String parcel, long clock) {}
 
-  /** A scan, and then a row of this stream within so long. */
-  private record Rule(int stream, long within) {
+  /**
+   * A scan, and then a row of this stream within so long. One with a {@code guard} has that row no
+   * earlier than this, and its pairs pass through a table before they are answers.
+   */
+  private record Rule(int stream, long within, long guard) {
     Stage stage() {
       String text =
           """
@@ -41,6 +44,15 @@ class StartedJoinsTest {
           .output out
           out(p, t, u) :- scan{parcel: p, at: t}, %s{parcel: p, at: u}, t < u, u <= t + %d."""
               .formatted(STREAMS.get(stream), within);
+      if (guard != Time.NEVER) {
+        text =
+            text.replace("out(p, t, u) :-", "pair(p, t, u, 0) :- u >= %d,".formatted(guard))
+                + """
+
+                .decl pair(p: symbol, t: time, u: time, n: number)
+                pair(p, t, u, 1) :- pair(p, t, u, 0).
+                out(p, t, u) :- pair(p, t, u, 1).""";
+      }
       return Compiler.compile(SCHEMA, new Source("p", text), new Layout.Fleet(1))
           .orElseThrow()
           .stages()
@@ -49,6 +61,7 @@ class StartedJoinsTest {
 
     boolean joins(Row first, Row second) {
       return first.stream == 0
+          && second.clock >= guard
           && second.stream == stream
           && first.clock < second.clock
           && second.clock <= first.clock + within
@@ -59,12 +72,22 @@ class StartedJoinsTest {
   private record Join(Rule rule, long start, ArrangedEngine engine, Set<List<Object>> answers) {}
 
   private final Map<Rule, Stage> stages = new HashMap<>();
+  private boolean areGuarded;
 
   @Test
   void noPairWithANewRowIsMissed() {
     for (int seed = 0; seed < 150; seed++) {
       play(seed, new SplittableRandom(seed));
     }
+  }
+
+  @Test
+  void norOneOfAJoinWhoseRuleWantsOnlyThose() {
+    areGuarded = true;
+    assertThat(ArrangedReads.of(SCHEMA, new Rule(1, 40, 130).stage()))
+        .isNotEmpty()
+        .allMatch(read -> read.leastLatestClock() == 130);
+    noPairWithANewRowIsMissed();
   }
 
   private void play(int seed, SplittableRandom random) {
@@ -101,8 +124,10 @@ class StartedJoinsTest {
   }
 
   private Join newJoin(SplittableRandom random, List<Arrangement> stores, RowBatch batch) {
-    var rule = new Rule(random.nextInt(2), 40 + 30L * random.nextInt(3));
+    int stream = random.nextInt(2);
+    long within = 40 + 30L * random.nextInt(3);
     long start = random.nextInt(4) == 0 ? Time.NEVER : 100 + random.nextInt(30);
+    var rule = new Rule(stream, within, areGuarded ? 130 : Time.NEVER);
     Stage stage = stages.computeIfAbsent(rule, Rule::stage);
     var wiring =
         new ArrangedEngine.Wiring(
