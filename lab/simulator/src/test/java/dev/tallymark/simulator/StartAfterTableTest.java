@@ -58,6 +58,24 @@ class StartAfterTableTest {
         .containsExactlyInAnyOrder("open", "open for long", "open for longest", "own");
   }
 
+  /** The first version began with the table, and gave up nothing but what came before its start. */
+  @Test
+  void aReplacementBeforeTheStartKeepsTheRowsThatAreOpenAtALaterTable() {
+    ann.putRegion("2h", HOUR);
+    ann.putRegion("2H", 20 * HOUR);
+    Deployment program = ann.deploy("p", MISSING, StartPoint.at(30 * HOUR));
+    fleet.scan("open", "d000", 19 * HOUR, "arrive");
+
+    String longer =
+        MISSING
+            .replace("region(d, r),", "region(d, r), r = \"2h\",")
+            .replace("strlen(r)", "strlen(p)");
+    assertThat(ann.replace(program, longer, 10 * HOUR)).isEqualTo(done(10 * HOUR, "p"));
+    close(100);
+
+    assertThat(parcelsOf(program)).containsExactly("open");
+  }
+
   @Test
   void theyComeAfterAResume() {
     Deployment program = startAfterAShorterTable();

@@ -110,7 +110,8 @@ public record Timeline(List<ProgramVersion> versions) {
         all.add(first.withTables(number, table.from(), tables, table.author(), first.madeAt()));
       }
     }
-    return with(all);
+    // What the first overrides has given nothing up, so the others must not inherit that.
+    return with(List.of(first)).with(all.subList(1, all.size()));
   }
 
   /** The versions that a new table makes. There is none if no version from then on reads it. */
