@@ -8,6 +8,7 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +79,33 @@ class ReusedIdTest {
     assertThat(fleet.answers("t0", departed))
         .as("the depot is served again")
         .containsExactly(List.of("gone"));
+  }
+
+  @Test
+  void aLostRemovalHealsThoughTheProgramWasChangingItsLane() {
+    Deployment departed = add("departed", "depart");
+    fleet.scan("gone", "d001", 2, "depart");
+    Runnable sendSeals = fleet.loseSeals("d000");
+    fleet.propose(new Change.SetPriority(departed.id(), Lane.CRITICAL, Optional.empty()));
+    FakeDisk.Copy backup = fleet.tally("t0").disk().copy();
+    assertThat(fleet.catalogOf("t0").current().programs().values())
+        .allMatch(one -> one.previousRun().isPresent());
+    Runnable mendFirst = deafen("d000");
+    fleet.propose(new Change.RemoveProgram(departed.origin()));
+
+    Runnable mendSecond = deafen("d001");
+    fleet.tally("t0").restore(backup);
+    mendFirst.run();
+    fleet.tally("t0").start();
+    fleet.settle();
+    mendSecond.run();
+    sendSeals.run();
+    fleet.world.run(30_000);
+    fleet.scan("later", "d001", 3, "depart");
+    fleet.close(5, "d000", "d001");
+
+    assertThat(fleet.answers("t0", departed)).containsExactly(List.of("gone"), List.of("later"));
+    assertThat(fleet.progressOf("t0", departed)).isEqualTo(5);
   }
 
   private Deployment loseAProgramAndUseItsIdAgain() {

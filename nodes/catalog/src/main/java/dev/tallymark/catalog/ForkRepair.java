@@ -7,11 +7,13 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.VersionGap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,9 @@ final class ForkRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ForkRepair.class);
   private static final long FURTHEST_AHEAD = 16 * Change.SkipVersions.COUNT;
   private static final long BELIEVE_AGAIN_MILLIS = 3_600_000;
+
+  /** A change that takes a refused id of the run out of the catalog. */
+  private record Cure(Deployment run, Change change) {}
 
   private final Host host;
   private final Catalog catalog;
@@ -91,7 +96,7 @@ final class ForkRepair {
   }
 
   /** A run that is evaluated afresh after a write-off would lose that site's facts. */
-  private List<Deployment> toRenumber(Message.Have have) {
+  private List<Cure> toRenumber(Message.Have have) {
     Fleet fleet = catalog.current();
     if (have.refusedIds().isEmpty()
         || fleet.membership().gaps().isEmpty()
@@ -101,26 +106,39 @@ final class ForkRepair {
     Set<Long> refused = new HashSet<>(have.refusedIds());
     return fleet
         .restartable()
-        .filter(run -> refused.contains(run.id()) && !isRecent(renumberedOriginAt, run.origin()))
+        .filter(run -> !isRecent(renumberedOriginAt, run.origin()))
+        .flatMap(run -> curesOf(run, refused))
         .toList();
   }
 
-  private void renumber(String node, List<Deployment> runs) {
-    if (runs.isEmpty()) {
+  /** A run in a former lane ends only once its successor has caught up, which needs that node. */
+  private static Stream<Cure> curesOf(Deployment run, Set<Long> refused) {
+    var changes = new ArrayList<Change>();
+    if (run.previousRun().filter(previous -> refused.contains(previous.id())).isPresent()) {
+      changes.add(new Change.EndPreviousRun(run.id()));
+    }
+    if (refused.contains(run.id())) {
+      changes.add(new Change.ResumeProgram(run.id(), run.quotas()));
+    }
+    return changes.stream().map(change -> new Cure(run, change));
+  }
+
+  private void renumber(String node, List<Cure> cures) {
+    if (cures.isEmpty()) {
       underWay.remove(node);
       return;
     }
-    Deployment run = runs.getFirst();
-    List<Deployment> rest = runs.subList(1, runs.size());
+    Deployment run = cures.getFirst().run;
+    List<Cure> rest = cures.subList(1, cures.size());
     LOG.warn("{} knows the id of {} otherwise, so that is evaluated afresh", node, run.name());
     catalog.propose(
-        new Change.ResumeProgram(run.id(), run.quotas()),
+        cures.getFirst().change,
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             underWay.remove(node);
             return;
           }
-          if (rest.stream().noneMatch(other -> other.origin() == run.origin())) {
+          if (rest.stream().noneMatch(other -> other.run.origin() == run.origin())) {
             renumberedOriginAt.put(run.origin(), host.clock().steadyMillis());
           }
           renumber(node, List.copyOf(rest));
