@@ -13,6 +13,8 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.lookup.LookupOutcome;
+import dev.tallymark.node.lookup.LookupReply;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Ask;
@@ -139,9 +141,45 @@ class LookupsTest {
         .network()
         .tap(it -> assertThat(Residency.contains(it.body(), "UNLISTED".getBytes(UTF_8))).isFalse());
 
+    var derived = new ArrayList<LookupOutcome.Sent>();
+    fleet
+        .world
+        .network()
+        .tap(
+            it -> {
+              if (it.topic() == Topic.LOOKUP
+                  && it.from().equals("d000-a")
+                  && it.to().equals("t0")
+                  && LookupReply.decode(it.body()).outcomes().getFirst()
+                      instanceof LookupOutcome.Derived(var tuples, _)) {
+                derived.addAll(tuples);
+              }
+            });
+
     assertThat(rows(ask(trail))).containsExactly(List.of("seen", "d002"));
     assertThat(fleet.deployablePlans).isZero();
     assertThat(fleet.chargedForDisclosures()).isEmpty();
+    assertThat(fleet.chargedTuples("d000"))
+        .as("its tuples, and the bag's token")
+        .isEqualTo(derived.size() + 1);
+  }
+
+  @Test
+  void aStarvedDepotHoldsBackOnlyTheAnswersThatNeedIt() {
+    scan("P", "d000", HOUR);
+    scan("P", "d002", HOUR + 1);
+    fleet.closeAll(3 * HOUR, ALL);
+    Runnable free = fleet.threadsOfLastDepot.occupy("lookups"::equals);
+
+    Ask ask = fleet.start(LOST + WHERE, Optional.empty(), OptionalLong.empty());
+    var early = new ArrayList<Tally.Answer>();
+    IntStream.range(0, 10).forEach(_ -> early.addAll(ask.next().answers()));
+    assertThat(rows(early)).containsExactly(List.of("seen", "d000"));
+
+    free.run();
+    assertThat(fleet.finish(ask))
+        .containsExactlyInAnyOrder(List.of("seen", "d002"), List.of("lost", "P", HOUR + 1));
+    assertThat(fleet.deployablePlans).isZero();
   }
 
   @Test

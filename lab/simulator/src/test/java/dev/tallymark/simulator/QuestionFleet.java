@@ -11,6 +11,7 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.Machine;
@@ -62,6 +63,7 @@ final class QuestionFleet implements Caller {
   final World world;
   final FakeCatalog catalog;
   final Genesis genesis;
+  final BusyThreads threadsOfLastDepot = new BusyThreads();
 
   /** How many plans have been made for questions that were no lookups. */
   int deployablePlans;
@@ -109,7 +111,13 @@ final class QuestionFleet implements Caller {
       members.put(
           name,
           world.start(
-              name, host -> new DepotNode(host, genesis, catalog.at(host), SmallFleet.cipher())));
+              name,
+              host ->
+                  new DepotNode(
+                      name.startsWith("d002") ? threadsOfLastDepot.in(host) : host,
+                      genesis,
+                      catalog.at(host),
+                      SmallFleet.cipher())));
     }
   }
 
@@ -212,6 +220,15 @@ final class QuestionFleet implements Caller {
     }
     world.run(5_000);
     return programs;
+  }
+
+  /** How many tuples a depot's ledger says have left it. */
+  long chargedTuples(String depot) {
+    var totals = new ArrayList<LedgerTotals>();
+    member(depot + "-a")
+        .call(node -> node.ledger(ledger -> totals.addAll(ledger.orElseThrow().values())));
+    world.run(5_000);
+    return totals.stream().mapToLong(LedgerTotals::tuples).sum();
   }
 
   void goAway() {

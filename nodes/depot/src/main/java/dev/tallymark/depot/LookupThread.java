@@ -212,8 +212,9 @@ final class LookupThread {
     }
 
     private void charge(LookupRequest request, LookupOutcome outcome) {
-      if (outcome instanceof LookupOutcome.Derived(var tuples, _) && !tuples.isEmpty()) {
-        long bytes = tuples.stream().mapToLong(sent -> sent.tuple().values().length).sum();
+      List<byte[]> tuples = outcome.leaving();
+      if (!tuples.isEmpty()) {
+        long bytes = tuples.stream().mapToLong(values -> values.length).sum();
         site.disclosure.countTraffic(
             new Account(request.account(), request.author()), tuples.size(), bytes);
       }

@@ -14,17 +14,21 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.answers.LookupAnswers;
 import dev.tallymark.tally.disclose.DisclosureResult;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Runs a {@link Lookup}. It gives no answer until it has them all. So if it has to wait long for a
- * close, or passes a limit, the question can still be deployed in its place.
+ * Runs a {@link Lookup}. If it has to wait long for a close, or passes a limit, the question is
+ * deployed in its place. While a depot is busy, it gives the answers that do not need that one
+ * (I5).
  */
 public final class RunningLookup implements QuestionRun {
   private static final long PAUSE_MILLIS_A_TRY = 25;
@@ -35,19 +39,37 @@ public final class RunningLookup implements QuestionRun {
 
   private static final int MAX_HOPS = 16;
 
+  /** A depot that is busy for a round or two is not worth a second evaluation. */
+  private static final int TRIES_BEFORE_A_PART = 4;
+
   private sealed interface State {}
 
   /** Some depot is to be asked again. */
   private record Asking(int tries) implements State {}
 
-  private record Answered(Queue<Tally.Answer> unread, long undefinedResults, Question.Complete end)
-      implements State {}
+  private record Answered(long undefinedResults, Question.Complete end) implements State {}
 
   private record Deployed(QuestionRun run) implements State {}
+
+  private record RowKey(String relation, ByteBuffer values) {
+    RowKey(Relation relation, byte[] values) {
+      this(relation.name(), ByteBuffer.wrap(values));
+    }
+
+    RowKey(Lookup.Row row) {
+      this(row.relation(), row.tuple().values());
+    }
+  }
 
   private final Caller caller;
 
   private final Supplier<QuestionRun> deploy;
+  private final Queue<Tally.Answer> unread = new ArrayDeque<>();
+
+  // The rows that it has taken, with their tokens and with their values.
+  private final Set<RowKey> taken = new HashSet<>();
+  private final Set<RowKey> given = new HashSet<>();
+
   private Lookup lookup;
   private State state;
   private int hops;
@@ -101,22 +123,26 @@ public final class RunningLookup implements QuestionRun {
 
   @Override
   public Question.Batch next() {
-    return switch (state) {
-      case Deployed(var run) -> run.next();
-      case Asking(int tries) -> {
-        long pause = Math.min(tries * PAUSE_MILLIS_A_TRY, LONGEST_PAUSE_MILLIS);
-        state = after(fetch(caller, lookup, pause), tries + 1);
-        yield new Question.Batch(List.of(), new Question.Running(Time.NEVER));
-      }
-      case Answered(var unread, _, var end) -> {
-        var answers = new ArrayList<Tally.Answer>();
-        while (!unread.isEmpty() && answers.size() < Tally.Subscription.EVENTS_A_POLL) {
-          answers.add(unread.remove());
-        }
-        yield new Question.Batch(
-            answers, unread.isEmpty() ? end : new Question.Running(Time.NEVER));
-      }
-    };
+    var answers = new ArrayList<Tally.Answer>();
+    while (!unread.isEmpty() && answers.size() < Tally.Subscription.EVENTS_A_POLL) {
+      answers.add(unread.remove());
+    }
+    if (state instanceof Answered(_, var end) && unread.isEmpty()) {
+      return new Question.Batch(answers, end);
+    }
+    if (answers.isEmpty() && state instanceof Deployed(var run)) {
+      Question.Batch batch = run.next();
+      return new Question.Batch(
+          batch.answers().stream()
+              .filter(one -> !given.contains(new RowKey(one.relation(), one.values())))
+              .toList(),
+          batch.state());
+    }
+    if (answers.isEmpty() && state instanceof Asking(int tries)) {
+      long pause = Math.min(tries * PAUSE_MILLIS_A_TRY, LONGEST_PAUSE_MILLIS);
+      state = after(fetch(caller, lookup, pause), tries + 1);
+    }
+    return new Question.Batch(answers, new Question.Running(Time.NEVER));
   }
 
   @Override
@@ -157,17 +183,41 @@ public final class RunningLookup implements QuestionRun {
       return Optional.empty();
     }
     lookup = lookup.following(outcomes);
+    boolean hasLinks = outcomes.stream().anyMatch(LookupOutcome.Linked.class::isInstance);
     if (outcomes.contains(NotServed.LATER)) {
-      return Optional.of(new Asking(tries));
+      return hasLinks || tries < TRIES_BEFORE_A_PART
+          ? Optional.of(new Asking(tries))
+          : takeAnswers(replies.withoutBusyDepots()).map(_ -> new Asking(tries));
     }
-    if (outcomes.stream().anyMatch(LookupOutcome.Linked.class::isInstance)) {
+    if (hasLinks) {
       return ++hops <= MAX_HOPS ? Optional.of(new Asking(0)) : Optional.empty();
     }
-    return caller
-        .compute(
+    return takeAnswers(replies).map(all -> new Answered(all.undefinedResults(), all.state()));
+  }
+
+  /** Queues those that are new. Empty if the question must be deployed. */
+  private Optional<Lookup.Result> takeAnswers(DepotReplies replies) {
+    Optional<Lookup.Result> result =
+        caller.compute(
             Span.NOWHERE.source(),
-            () -> Result.of(lookup.evaluate(caller.genesis(), replies), List.of()))
-        .flatMap(result -> valuesOf(result.rows()).map(values -> answered(result, values)));
+            () -> Result.of(lookup.evaluate(caller.genesis(), replies), List.of()));
+    List<Lookup.Row> rows =
+        result.stream()
+            .flatMap(it -> it.rows().stream())
+            .filter(row -> !taken.contains(new RowKey(row)))
+            .toList();
+    if (!(valuesOf(rows).orElse(null) instanceof List<byte[]> values)) {
+      return Optional.empty();
+    }
+    long fleet = caller.genesis().identity();
+    for (int i = 0; i < rows.size(); i++) {
+      Lookup.Row row = rows.get(i);
+      taken.add(new RowKey(row));
+      given.add(new RowKey(row.relation(), values.get(i)));
+      var tuple = new Tuple(values.get(i), row.tuple().stamp(), row.tuple().need());
+      unread.add(LookupAnswers.of(row.relation(), tuple, fleet));
+    }
+    return result;
   }
 
   /** A probe keeps its tokens. Empty if a cap or a fault keeps the values back. */
@@ -187,15 +237,5 @@ public final class RunningLookup implements QuestionRun {
     return result instanceof DisclosureResult.Disclosed(var plain)
         ? Optional.of(plain)
         : Optional.empty();
-  }
-
-  private State answered(Lookup.Result result, List<byte[]> values) {
-    var answers = new ArrayDeque<Tally.Answer>();
-    long fleet = caller.genesis().identity();
-    for (Lookup.Row row : result.rows()) {
-      var tuple = new Tuple(values.get(answers.size()), row.tuple().stamp(), row.tuple().need());
-      answers.add(LookupAnswers.of(row.relation(), tuple, fleet));
-    }
-    return new Answered(answers, result.undefinedResults(), result.state());
   }
 }

@@ -14,7 +14,11 @@ import java.util.List;
 public record LinkedValue(Link link, Object value) {
   void write(Out out) {
     link.write(out);
-    out.bytes(Values.encode(List.of(value)));
+    out.bytes(encoded());
+  }
+
+  byte[] encoded() {
+    return Values.encode(List.of(value));
   }
 
   static LinkedValue read(In in) {

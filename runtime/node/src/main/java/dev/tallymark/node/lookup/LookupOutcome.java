@@ -25,6 +25,16 @@ public sealed interface LookupOutcome {
     DECLINED
   }
 
+  /** The values that it takes out of the depot, for which the ledger charges. */
+  default List<byte[]> leaving() {
+    return switch (this) {
+      case NotServed _ -> List.of();
+      case Linked(List<LinkedValue> values) -> values.stream().map(LinkedValue::encoded).toList();
+      case Derived(List<Sent> tuples, _) ->
+          tuples.stream().map(sent -> sent.tuple().values()).toList();
+    };
+  }
+
   static void write(LookupOutcome outcome, Out out) {
     switch (outcome) {
       case NotServed why -> out.octet(0).octet(why.ordinal());
