@@ -207,6 +207,7 @@ paths:
       responses:
         '200':
           description: 'The ids, by source.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Sources'}}}
         default: {$ref: '#/components/responses/Problem'}
     put:
@@ -214,6 +215,8 @@ paths:
       tags: [depot]
       summary: 'Set a source''s note, or its offsets'
       description: Takes this depot's token.
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
         content:
@@ -227,7 +230,9 @@ paths:
       responses:
         '200':
           description: 'The change is durable on both members.'
+          headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Sources'}}}
+        '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/counts/{stream}:
     get:

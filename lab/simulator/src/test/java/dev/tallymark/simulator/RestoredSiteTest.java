@@ -173,7 +173,8 @@ class RestoredSiteTest {
     fleet.member("d000-a").call(it -> it.changeSources(SourceState.NONE, replies::add));
     fleet.settle();
     assertThat(replies)
-        .containsExactly(new Depot.Sources(SourceState.ofNotes(Map.of("topic", "id4000"))));
+        .containsExactly(
+            new Depot.Sources(SourceState.ofNotes(Map.of("topic", "id4000")).atRevision(2)));
     fleet.world.setWallMillis(30 * HOUR);
     fleet.world.run(20_000);
     assertThat(fleet.answers("t0", missing)).containsExactly(List.of("kept", "d000", HOUR));

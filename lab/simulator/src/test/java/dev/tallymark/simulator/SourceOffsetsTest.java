@@ -52,12 +52,22 @@ class SourceOffsetsTest {
     ScriptedFleet.site("d000").forEach(node -> fleet.member(node).powerCut());
     ScriptedFleet.site("d000").forEach(node -> fleet.member(node).start());
     fleet.world.run(20_000);
-    var all = new SourceState(Map.of("g/scans", "second", "g//closes", "only"), offsets);
+    var all = new SourceState(Map.of("g/scans", "second", "g//closes", "only"), offsets, 2);
     assertThat(change("d000-a", SourceState.NONE)).isEqualTo(new Depot.Sources(all));
 
     assertThat(close(Map.of("g/scans/7", new SourceOffset("id", 2, 8, HOUR))))
         .isEqualTo(new Depot.BehindSource());
     assertThat(close(offsets)).isEqualTo(new Depot.Closed(101 * HOUR));
+  }
+
+  @Test
+  void aDelayedChangeUndoesNoLaterOne() {
+    SourceState first = SourceState.ofNotes(Map.of("g/scans", "first")).atRevision(1);
+    SourceState second = SourceState.ofNotes(Map.of("g/scans", "second")).atRevision(2);
+    change("d000-a", first);
+    change("d000-a", second);
+
+    assertThat(change("d000-b", first)).isEqualTo(new Depot.Sources(second));
   }
 
   private Depot.Reply close(Map<String, SourceOffset> after) {

@@ -128,8 +128,13 @@ final class Intake {
     return new Decision(entries, decision.reply());
   }
 
-  /** Sets notes and offsets, whatever they were. */
-  Decision changeSources(SourceState change) {
+  /** Sets notes and offsets, unless the call names a revision that is not the next. */
+  Decision changeSources(SourceState asked) {
+    long next = sources.state().revision() + 1;
+    if (asked.equals(SourceState.NONE) || (asked.revision() != 0 && asked.revision() != next)) {
+      return new Decision(List.of(), new Depot.Sources(sources.state()));
+    }
+    SourceState change = asked.atRevision(next);
     var reply = new Depot.Sources(sources.state().with(List.of(change)));
     return sources
         .entriesFor(change)

@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -14,18 +15,35 @@ import java.util.function.Function;
  * removes what has that name.
  *
  * @param offsets by partition, which the Kafka source names {@code GROUP/TOPIC/NUMBER}
+ * @param revision how often a caller has set some of them. A change that has one is made only if
+ *     that is the next, so a delayed copy cannot undo a later change.
  */
-public record SourceState(Map<String, String> notes, Map<String, SourceOffset> offsets) {
+public record SourceState(
+    Map<String, String> notes, Map<String, SourceOffset> offsets, long revision) {
   public static final SourceState NONE = new SourceState(Map.of(), Map.of());
 
   private static final int NOTES = 1;
   private static final int OFFSETS = 2;
+  private static final int REVISION = 3;
   private static final int ITEM_BYTES = 32;
 
   /** They are sorted, so that an entry has one form under the log's digest. */
   public SourceState {
     notes = Collections.unmodifiableSortedMap(new TreeMap<>(notes));
     offsets = Collections.unmodifiableSortedMap(new TreeMap<>(offsets));
+  }
+
+  public SourceState(Map<String, String> notes, Map<String, SourceOffset> offsets) {
+    this(notes, offsets, 0);
+  }
+
+  public SourceState atRevision(long other) {
+    return new SourceState(notes, offsets, other);
+  }
+
+  /** Whether the change would leave all notes and offsets as they are. */
+  public boolean has(SourceState change) {
+    return with(List.of(change.atRevision(revision))).equals(this);
   }
 
   public static SourceState ofNotes(Map<String, String> notes) {
@@ -52,20 +70,24 @@ public record SourceState(Map<String, String> notes, Map<String, SourceOffset> o
   SourceState with(Iterable<SourceState> changes) {
     var allNotes = new TreeMap<>(notes);
     var allOffsets = new TreeMap<>(offsets);
+    long last = revision;
     for (SourceState change : changes) {
+      last = Math.max(last, change.revision);
       allNotes.putAll(change.notes);
       allOffsets.putAll(change.offsets);
     }
     allNotes.values().removeIf(String::isEmpty);
     allOffsets.values().removeIf(offset -> offset.topicId().isEmpty());
-    return new SourceState(allNotes, allOffsets);
+    return new SourceState(allNotes, allOffsets, last);
   }
 
   public void write(Out out) {
-    new TaggedFields()
-        .put(NOTES, notes, (all, o) -> write(all, (note, inner) -> inner.text(note), o))
-        .put(OFFSETS, offsets, (all, o) -> write(all, SourceOffset::write, o))
-        .write(out);
+    TaggedFields fields =
+        new TaggedFields()
+            .put(NOTES, notes, (all, o) -> write(all, (note, inner) -> inner.text(note), o))
+            .put(OFFSETS, offsets, (all, o) -> write(all, SourceOffset::write, o));
+    // An entry of an earlier format keeps its bytes, and so its digest.
+    (revision == 0 ? fields : fields.put(REVISION, revision, (it, o) -> o.natural(it))).write(out);
   }
 
   private static <T> void write(Map<String, T> byName, BiConsumer<T, Out> write, Out out) {
@@ -76,7 +98,8 @@ public record SourceState(Map<String, String> notes, Map<String, SourceOffset> o
     TaggedFields fields = TaggedFields.read(in);
     return new SourceState(
         fields.get(NOTES, field -> read(field, In::text)).orElse(Map.of()),
-        fields.get(OFFSETS, field -> read(field, SourceOffset::read)).orElse(Map.of()));
+        fields.get(OFFSETS, field -> read(field, SourceOffset::read)).orElse(Map.of()),
+        fields.get(REVISION, In::natural).orElse(0L));
   }
 
   static <T> Map<String, T> read(In in, Function<In, T> read) {

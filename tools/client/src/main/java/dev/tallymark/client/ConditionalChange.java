@@ -56,14 +56,17 @@ public final class ConditionalChange {
               "programs/$1?brief=true",
               OnConflict.STOP),
           new Resource(
-              "(statics/[^/]+|modules/[^/]+|grants/[^/]+|retention|clock)", "$1", OnConflict.STOP),
+              "(statics/[^/]+|modules/[^/]+|grants/[^/]+|retention|clock|sources)",
+              "$1",
+              OnConflict.STOP),
           new Resource("blinding/.+", "blinding", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("shards/.+", "tallies", OnConflict.GO_ON_UNLESS_IN_DOUBT),
           new Resource("(schema|tallies|depots|tokens)(/.+)?", "$1", OnConflict.GO_ON),
           new Resource("revocations/.+", "tokens", OnConflict.GO_ON));
 
-  private Optional<String> tag = Optional.empty();
-  private boolean inDoubt;
+  // Two tries of a hedged call may be under way at once.
+  private volatile Optional<String> tag = Optional.empty();
+  private volatile boolean inDoubt;
 
   /** One try. If the tag cannot be read just now, the reply is that of the read. */
   public Reply attempt(HttpRequest request, Sender sender)
@@ -92,7 +95,7 @@ public final class ConditionalChange {
         return read;
       }
       // A refusal of the token or the path has none, and the change will get the same.
-      tag = read.etag;
+      keepFirst(read.etag);
     }
     boolean goesOn =
         onConflict == OnConflict.GO_ON
@@ -103,6 +106,13 @@ public final class ConditionalChange {
       reply = sendWithTag(request, sender);
     }
     return reply;
+  }
+
+  /** A try whose read comes back late would otherwise have the tag of a later change. */
+  private synchronized void keepFirst(Optional<String> read) {
+    if (tag.isEmpty()) {
+      tag = read;
+    }
   }
 
   private Reply sendWithTag(HttpRequest request, Sender sender)

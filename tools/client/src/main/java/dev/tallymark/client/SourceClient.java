@@ -33,6 +33,8 @@ public final class SourceClient {
     record Rejected(SortedMap<Integer, String> reasons) implements Outcome {}
   }
 
+  private static final int MAX_TRIES = 20;
+
   private final Nodes nodes;
 
   SourceClient(Nodes nodes) {
@@ -64,7 +66,7 @@ public final class SourceClient {
 
   /** Sets them whatever they were, which may skip records. */
   public void reset(Map<String, Offset> offsets) throws IOException, InterruptedException {
-    nodes.call("PUT", "/v1/sources", object().set("offsets", json(offsets)).toString());
+    put(object().set("offsets", json(offsets)));
   }
 
   public Optional<String> note(String name) throws IOException, InterruptedException {
@@ -73,7 +75,23 @@ public final class SourceClient {
 
   /** An empty text removes the note. */
   public void setNote(String name, String text) throws IOException, InterruptedException {
-    nodes.call("PUT", "/v1/sources", object().put("source", name).put("id", text).toString());
+    put(object().put("source", name).put("id", text));
+  }
+
+  /** All sources of a depot share one tag, so another's change is no reason to give up. */
+  private void put(ObjectNode change) throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        nodes.call("PUT", "/v1/sources", change.toString());
+        return;
+      } catch (IOException e) {
+        boolean isStale =
+            e instanceof Superseded || (e instanceof Refused refused && refused.status() == 412);
+        if (!isStale || tries == MAX_TRIES) {
+          throw e;
+        }
+      }
+    }
   }
 
   /**

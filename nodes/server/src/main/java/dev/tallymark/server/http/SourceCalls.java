@@ -5,13 +5,14 @@ import dev.tallymark.depot.SourceState;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import java.util.Map;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and sets the offsets and notes that a depot keeps for its sources. */
 record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   void get(Exchange exchange) {
-    change(exchange, SourceState.NONE);
+    call(new Session<>(exchange, supervisor), SourceState.NONE, state -> reply(exchange, state));
   }
 
   void put(Exchange exchange) {
@@ -34,16 +35,52 @@ record SourceCalls(Supervisor<Depot> supervisor, Bodies bodies) {
   }
 
   private void change(Exchange exchange, SourceState change) {
-    new Session<>(exchange, supervisor)
-        .<Depot.Reply>await(
-            (machines, done) -> machines.role().changeSources(change, done),
-            reply -> {
-              if (!(reply instanceof Depot.Sources(SourceState state))) {
-                throw DepotCalls.problem(reply);
-              }
-              ObjectNode body = Json.object();
-              state.notes().forEach(body.putObject("ids")::put);
-              exchange.reply(200, body.set("offsets", OffsetsJson.write(state.offsets())));
-            });
+    var session = new Session<>(exchange, supervisor);
+    if (!(IfMatch.of(exchange).orElse(null) instanceof IfMatch ifMatch) || ifMatch.matchesAny()) {
+      call(session, change, state -> reply(exchange, state));
+      return;
+    }
+    call(
+        session,
+        SourceState.NONE,
+        held -> {
+          if (ifMatch.tags().contains(tagOf(held))) {
+            call(
+                session,
+                change.atRevision(held.revision() + 1),
+                state -> replyIfInForce(exchange, change, state));
+          } else {
+            replyIfInForce(exchange, change, held);
+          }
+        });
+  }
+
+  private static void call(Session<Depot> session, SourceState change, Consumer<SourceState> then) {
+    session.<Depot.Reply>await(
+        (machines, done) -> machines.role().changeSources(change, done),
+        reply -> {
+          if (!(reply instanceof Depot.Sources(SourceState state))) {
+            throw DepotCalls.problem(reply);
+          }
+          then.accept(state);
+        });
+  }
+
+  private static void replyIfInForce(Exchange exchange, SourceState change, SourceState state) {
+    if (!state.has(change)) {
+      throw IfMatch.failed(tagOf(state));
+    }
+    reply(exchange, state);
+  }
+
+  private static void reply(Exchange exchange, SourceState state) {
+    ObjectNode body = Json.object();
+    state.notes().forEach(body.putObject("ids")::put);
+    exchange.response().putHeader(IfMatch.ETAG, IfMatch.quoted(tagOf(state)));
+    exchange.reply(200, body.set("offsets", OffsetsJson.write(state.offsets())));
+  }
+
+  private static String tagOf(SourceState state) {
+    return state.revision() + "-sources";
   }
 }

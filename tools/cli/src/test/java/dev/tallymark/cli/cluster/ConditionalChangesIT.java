@@ -81,6 +81,13 @@ class ConditionalChangesIT {
         tally, "/v1/blinding", "/v1/blinding/caps", "{\"values\": 5}", "{\"values\": null}");
     changeAndUndo(
         depot, "/v1/clock", "/v1/clock", WALL.formatted(60_000), "{\"mode\": \"manual\"}");
+    String note = "{\"source\": \"g/t\", \"id\": \"%s\"}";
+    changeAndUndo(
+        cluster.node("d001-b"),
+        "/v1/sources",
+        "/v1/sources",
+        note.formatted("x"),
+        note.formatted(""));
   }
 
   private static void changeAndUndo(
