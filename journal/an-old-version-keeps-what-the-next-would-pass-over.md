@@ -22,7 +22,7 @@ Both are one gap in the definition: a wait was open under the old version, and i
 `TickWindow` has how far an output reads before and after a tick, from the look-back and the needs. A window that looks back keeps its next tick if the new version passes over time after its last one.
 One that the new version continues, with the same period, keeps nothing, so an edit still takes effect at once. If a filter picks the ticks, as `w % 12h = 0` or a table of shifts does, the window's length stands for the period, and only the same filter continues it.
 
-We first also handled windows that end before their tick. The language refuses those unless something else waits for the tick, so that code went. Such a window can still skip time, and so can a filtered one of unknown length.
+We first also handled windows that end before their tick. The language refuses those unless something else waits for the tick, so that code went. Such a window could still skip time, and so could a filtered one of unknown length, [until we mended both](bugs/three-divisions-that-the-analysis-alone-got-wrong.md).
 
 ## Deadlines
 

@@ -52,6 +52,47 @@ class RowsWithNoFactTest {
         .containsExactlyInAnyOrder("12:1 v1", "24=1 v2", "36=1 v2");
   }
 
+  @Test
+  void aWindowThatEndedBeforeItsTickSkipsNoScan() {
+    String early =
+        REPORT
+            .formatted("12h")
+            .replace("w - 12h < t, t <= w },", "w - 24h < t, t <= w - 12h }, !packed{at: w},");
+
+    assertThat(reportsIfReplaced(early, REPORT.formatted("12h").replace("\":\"", "\"=\"")))
+        .containsExactlyInAnyOrder("24:1 v1", "24=1 v2", "36=1 v2");
+  }
+
+  @Test
+  void norOneThatAFilterPicksAndThatBeginsAtAListedTime() {
+    String byShift =
+        """
+      .decl shift(from: time, to: time) shift(0h, 12h). shift(12h, 26h). shift(26h, 40h).
+      .decl o(text: symbol) .output o
+      o(cat(to_string(w / 1h), ":", to_string(n))) :- tick(1h, w), shift(s, w),
+          n = count : { scan{at: t}, s < t, t <= w }, n != 0.
+      """;
+
+    assertThat(reportsIfReplaced(byShift, REPORT.formatted("1h")))
+        .containsExactlyInAnyOrder("12:1 v1", "26:1 v1", "30:1 v2");
+  }
+
+  @Test
+  void aLongerWaitForDepotsThatTheTextListsTakesEffectAtOnce() {
+    String unseen =
+        """
+      .decl hub(depot: symbol) hub("d001").
+      .decl o(parcel: symbol) .output o
+      o(p) :- scan{parcel: p, at: t}, !{ hub(e), scan{parcel: p, depot: e, at: u}, t < u, u <= t + %dh }.
+      """;
+    ann.replace(ann.deploy("p", unseen.formatted(5)), unseen.formatted(8), 20 * HOUR);
+    String byNone = unseen.replace("hub(\"d001\").", "hub(d) :- d = \"d001\", strlen(d) = 1.");
+    ann.replace(ann.deploy("q", byNone.formatted(5)), byNone.formatted(8), 20 * HOUR);
+
+    assertThat(ann.now("p").history().getLast().dividedAt()).containsEntry("o", 15 * HOUR);
+    assertThat(ann.now("q").history().getLast().dividedAt()).containsEntry("o", 20 * HOUR);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDeadlineThatMovesIntoThePastIsKept(boolean isDeployedFirst) {
@@ -102,7 +143,11 @@ class RowsWithNoFactTest {
   }
 
   private List<String> reportsIfReplacedBy(String next) {
-    Deployment program = ann.deploy("p", REPORT.formatted("12h"));
+    return reportsIfReplaced(REPORT.formatted("12h"), next);
+  }
+
+  private List<String> reportsIfReplaced(String first, String next) {
+    Deployment program = ann.deploy("p", first);
     Stream.of(3, 14, 30).forEach(hour -> fleet.scan("A", "d000", hour * HOUR, "arrive"));
     close(17);
     assertThat(ann.replace(program, next, 17 * HOUR)).isEqualTo(done(17 * HOUR, "p"));

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -161,8 +163,9 @@ public final class ClockBounds {
    * The latest positive fact of a derivation that is final by a time, and at most that time. A tick
    * counts by the end of its period. It is {@link Time#NEVER} if the output has no positive facts.
    */
-  long latestFact(String output, long finalBy) {
-    return Math.min(finalBy, latestFact(analysis, output, finalBy, true));
+  long latestFact(String output, long finalBy, TableChange tables) {
+    var fixed = new FixedRules(analysis, tables);
+    return Math.min(finalBy, latestFact(analysis, output, finalBy, true, fixed::alwaysHolds));
   }
 
   /** The latest stamp that the version gives an output, if that is divided at this clock. */
@@ -179,7 +182,9 @@ public final class ClockBounds {
           window.isFilteredBy(tables.nextTables(), analysis.needs())
               ? List.of()
               : next.tickWindows(output, clock);
-      lastTick = Math.max(lastTick, window.lastTickBefore(following, clock));
+      lastTick =
+          Math.max(
+              lastTick, window.lastTickBefore(following, clock, new FixedRules(analysis, tables)));
     }
     var change = new PassedOver(lastTick, tables.nextTables(), at, Time.FOR_EVER);
     long lastDeadline =
@@ -226,7 +231,8 @@ public final class ClockBounds {
 
   /** One for each period of which a tick can be a positive fact, as it is around a time. */
   private List<TickWindow> tickWindows(String output, long near) {
-    var filters = new LinkedHashMap<String, List<Literal>>();
+    var filters = new LinkedHashMap<String, List<TickWindow.Filter>>();
+    var points = new LinkedHashSet<Literal>();
     if (near >= 0
         && analysis.program().relations().values().stream()
             .anyMatch(one -> one.kind() instanceof Relation.Tick)) {
@@ -238,7 +244,9 @@ public final class ClockBounds {
                 if (literal instanceof Literal.Atom atom) {
                   filters
                       .computeIfAbsent(atom.relation(), _ -> new ArrayList<>())
-                      .addAll(TickWindow.filterOf(atom, body, analysis.needs()));
+                      .addAll(TickWindow.filterOf(atom, body, analysis.needs()).stream().toList());
+                } else {
+                  points.add(literal);
                 }
                 return List.of(literal);
               });
@@ -249,10 +257,12 @@ public final class ClockBounds {
           if (analysis.program().relation(name).kind() instanceof Relation.Tick(long period, _)) {
             long tick = near - near % period + period;
             long first = firstRead(output, tick);
-            long last = lastRead(output, name, tick);
+            long last = lastRead(output, name, tick, points);
             long before = first < -LookBack.LAST_CLOCK / 2 ? Time.FOR_EVER : tick - first;
             long after = last == Time.FOR_EVER ? last : Math.max(last, tick) - tick;
-            windows.add(new TickWindow(period, before, after, filter));
+            long lag =
+                before > 0 && points.size() > 1 ? lagOf(output, name, tick, period, points) : 0;
+            windows.add(new TickWindow(period, before, after, lag, filter));
           }
         });
     return windows;
@@ -275,18 +285,33 @@ public final class ClockBounds {
         .orElse(Time.NEVER);
   }
 
-  /** The latest close that the output waits for, if this is the only tick of its relation. */
-  private long lastRead(String output, String ticks, long tick) {
+  /** How long before its tick the window of one of these points ends, at most. */
+  private long lagOf(String output, String ticks, long tick, long period, Set<Literal> points) {
+    long lag = 0;
+    for (Literal point : points) {
+      long end = lastRead(output, ticks, tick, Set.of(point));
+      // A window about a fixed date does not move with the tick.
+      if (end < tick && lastRead(output, ticks, tick + period, Set.of(point)) > end) {
+        lag = Math.max(lag, tick - Math.max(end, -LookBack.LAST_CLOCK));
+      }
+    }
+    return lag;
+  }
+
+  /** The latest close that these points wait for, if this is the only tick of its relation. */
+  private long lastRead(String output, String ticks, long tick, Set<Literal> points) {
     var time = new Term.Numeric(tick, Type.TIME);
     return settled(
         copy(
             analysis,
             output,
             (_, literal) ->
-                List.of(
-                    literal instanceof Literal.Atom atom && atom.relation().equals(ticks)
-                        ? Literals.equal(atom.arguments().getFirst(), time)
-                        : literal)),
+                literal instanceof Literal.Point && !points.contains(literal)
+                    ? List.of()
+                    : List.of(
+                        literal instanceof Literal.Atom atom && atom.relation().equals(ticks)
+                            ? Literals.equal(atom.arguments().getFirst(), time)
+                            : literal)),
         output);
   }
 
@@ -383,15 +408,24 @@ public final class ClockBounds {
     return settled(copy(rules, output, (_, literal) -> List.of(literal)), output);
   }
 
-  /** With nothing left in the rules but positive facts, the closes that settle them bound those. */
   private long latestFact(Analysis rules, String output, long finalBy, boolean wholePeriods) {
+    return latestFact(rules, output, finalBy, wholePeriods, _ -> false);
+  }
+
+  /** With nothing left in the rules but positive facts, the closes that settle them bound those. */
+  private long latestFact(
+      Analysis rules,
+      String output,
+      long finalBy,
+      boolean wholePeriods,
+      Predicate<List<Literal>> alwaysHolds) {
     return settled(
         copy(
             rules,
             output,
             (body, literal) ->
                 literal instanceof Literal.Point point
-                    ? knownOnceDecided(rules.needs(), point, body, finalBy)
+                    ? knownOnceDecided(rules.needs(), point, body, finalBy, alwaysHolds)
                     : positiveFacts(rules, (Literal.Atom) literal, wholePeriods)),
         output);
   }
@@ -417,11 +451,18 @@ public final class ClockBounds {
 
   /** Comparisons that hold of a body's bindings in which a point has been decided by a time. */
   private static List<Literal> knownOnceDecided(
-      Needs needs, Literal.Point point, List<Literal> body, long time) {
+      Needs needs,
+      Literal.Point point,
+      List<Literal> body,
+      long time,
+      Predicate<List<Literal>> alwaysHolds) {
     var known = new ArrayList<Literal>();
     for (Wait wait : time == Time.FOR_EVER ? List.<Wait>of() : needs.need(point)) {
+      List<Literal> group = AwaitedDepots.bodyOf(wait, point.outer());
+      boolean isTheSameForAll = Collections.disjoint(Variables.of(group), point.outer());
       if (!ExactStamps.mayHaveNoTime(wait)
-          && AwaitedDepots.exist(wait, point.outer(), body, needs)) {
+          && (AwaitedDepots.exist(wait, point.outer(), body, needs)
+              || (isTheSameForAll && alwaysHolds.test(group)))) {
         EndedWait.implies(wait, time).ifPresent(known::add);
       }
     }

@@ -60,7 +60,8 @@ public record Division(
     long until = at;
     for (String output : next.outputs()) {
       long after = before.clockOf(output);
-      long latest = Math.max(old.latestFact(output, at), next.latestFact(output, at));
+      long latest =
+          Math.max(old.latestFact(output, at, tables), next.latestFact(output, at, tables));
       long clock = latest == Time.NEVER ? at : Math.max(after, latest);
       clocks.put(output, clock);
       factlessUntil = Math.max(factlessUntil, old.factlessUntil(output, next, at));

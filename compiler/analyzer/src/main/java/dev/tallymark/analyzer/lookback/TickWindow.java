@@ -1,14 +1,21 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -17,11 +24,43 @@ import java.util.Set;
  *
  * @param before how long before the tick they can begin
  * @param after how long after it they can end
- * @param filter what picks some of the ticks, such as those at local midnight. Mostly empty.
+ * @param lag how long before it the earliest of its windows ends, or 0
+ * @param filters what picks some of the ticks, such as those at local midnight. Mostly empty.
  */
-record TickWindow(long period, long before, long after, List<Literal> filter) {
+record TickWindow(long period, long before, long after, long lag, List<Filter> filters) {
+  /** A filter is searched for its next tick over a leap year, or over so many ticks. */
+  private static final long MAX_SEARCHED_TICKS = 1 << 20;
+
+  private static final long SEARCHED_MILLIS = Duration.ofDays(367).toMillis();
+
+  /** The tests by which one rule picks some values of a tick. */
+  record Filter(Term tick, List<Literal> tests) {
+    /** The first that passes, from a tick on. */
+    OptionalLong next(long from, long period, FixedRules rules) {
+      long ticks = Math.min(SEARCHED_MILLIS / period + 2, MAX_SEARCHED_TICKS);
+      var each = new Term.Variable("searched tick", Type.TIME);
+      var body = new ArrayList<Literal>();
+      body.add(
+          new Literal.Range(
+              each,
+              time(from),
+              time(from + ticks * period),
+              Optional.of(time(period)),
+              Span.NOWHERE));
+      body.add(Literals.equal(tick, each));
+      body.addAll(tests);
+      return rules.greatest(Linear.of(each).times(-1).toTerm(), body).stream()
+          .map(it -> -it)
+          .findAny();
+    }
+
+    private static Term time(long value) {
+      return new Term.Numeric(value, Type.TIME);
+    }
+  }
+
   /** The comparisons and tables of a body that concern the tick, if they can rule one out. */
-  static List<Literal> filterOf(Literal.Atom tick, List<Literal> body, Needs needs) {
+  static Optional<Filter> filterOf(Literal.Atom tick, List<Literal> body, Needs needs) {
     List<Literal> timeless = body.stream().filter(needs::timeless).toList();
     Set<Term.Variable> own = Variables.of(tick);
     Set<Term.Variable> computed =
@@ -34,11 +73,17 @@ record TickWindow(long period, long before, long after, List<Literal> filter) {
             .filter(one -> !Collections.disjoint(Variables.of(one), computed))
             .toList();
     // Each computed variable has one equation that only defines it.
-    return concerned.size() > computed.size() - own.size() ? concerned : List.of();
+    return concerned.size() > computed.size() - own.size()
+        ? Optional.of(new Filter(tick.arguments().getFirst(), concerned))
+        : Optional.empty();
   }
 
   boolean isFilteredBy(List<String> tables, Needs needs) {
-    List<String> read = Literals.atoms(filter).stream().map(Literal.Atom::relation).toList();
+    List<String> read =
+        filters.stream()
+            .flatMap(one -> Literals.atoms(one.tests).stream())
+            .map(Literal.Atom::relation)
+            .toList();
     return tables.stream()
         .map(RunScope::relationOf)
         .anyMatch(needs.dependencies().beneath(read, _ -> false)::contains);
@@ -49,14 +94,20 @@ record TickWindow(long period, long before, long after, List<Literal> filter) {
    * skip, since their ticks are up to the dividing clock. {@link Time#NEVER} if no tick after that
    * clock is needed.
    */
-  long lastTickBefore(List<TickWindow> next, long clock) {
+  long lastTickBefore(List<TickWindow> next, long clock, FixedRules rules) {
     if (before <= 0 || next.stream().anyMatch(this::isContinuedBy)) {
       return Time.NEVER;
     }
-    long skipped = next.stream().mapToLong(one -> one.readThrough(clock)).max().orElse(clock);
+    long skipped = next.stream().mapToLong(one -> one.readThrough(clock)).max().orElse(clock) + lag;
     long last = Math.ceilDiv(skipped, period) * period;
-    if (!filter.isEmpty() && before != Time.FOR_EVER) {
-      last = Math.max(last, skipped + before);
+    long first = last;
+    for (Filter filter : filters) {
+      last =
+          Math.max(
+              last,
+              before == Time.FOR_EVER
+                  ? filter.next(first, period, rules).orElse(first)
+                  : skipped + before);
     }
     return last > clock ? last : Time.NEVER;
   }
@@ -64,11 +115,16 @@ record TickWindow(long period, long before, long after, List<Literal> filter) {
   private boolean isContinuedBy(TickWindow next) {
     return next.period == period
         && next.before > 0
-        && (filter.isEmpty() || tests().equals(next.tests()));
+        && next.lag >= lag
+        && (filters.isEmpty() || tests().equals(next.tests()));
   }
 
   private List<String> tests() {
-    return filter.stream().map(Printer::print).sorted().toList();
+    return filters.stream()
+        .flatMap(one -> one.tests.stream())
+        .map(Printer::print)
+        .sorted()
+        .toList();
   }
 
   private long readThrough(long clock) {
