@@ -65,6 +65,8 @@ final class Judge {
   /** A later close makes new ticks, even for a depot that had closed for ever. */
   private long idleHorizon;
 
+  private @Nullable Heard heardWhenIdle;
+
   /** An event time that had come by then, whatever the depots had closed. */
   private long idleTimeOfDay;
 
@@ -208,6 +210,7 @@ final class Judge {
   void expectNoMoreFrom(long step) {
     idleSince = OptionalLong.of(step);
     idleHorizon = models.of(1).horizon();
+    heardWhenIdle = Heard.of(cluster, _ -> Time.FOR_EVER);
     idleTimeOfDay =
         ClosingClock.allowanceOf(cluster.newestFleet(), cluster.genesis()).isPresent()
             ? cluster.world().wallMillis() - SETTLING_MILLIS
@@ -320,8 +323,22 @@ final class Judge {
     boolean ticksWereThere =
         !program.source().contains("tick(")
             || (need.parts().stream().allMatch(part -> part.through() <= idleHorizon)
-                && models.of(version).modelOf(Time.FOR_EVER, idleHorizon).contains(row));
+                && models.of(version).modelOf(Time.FOR_EVER, idleHorizon).contains(row)
+                && !neededALaterTick(row, need, version));
     return ticksWereThere && seals.wasMet(need, idleSince.orElseThrow());
+  }
+
+  /**
+   * A need with no close does not show its tick. The row may follow from the earlier ticks too, but
+   * only by another rule, which was still waiting.
+   */
+  private boolean neededALaterTick(Row row, Need need, int version) {
+    Heard idle = requireNonNull(heardWhenIdle);
+    ProgramModel rules = models.of(version);
+    var withTicks = new Heard(idle.facts(), idle.closes(), rules.horizon());
+    return need.parts().isEmpty()
+        && !rules.givenFrom(idle, Time.NEVER, Time.FOR_EVER).contains(row)
+        && rules.givenFrom(withTicks, Time.NEVER, Time.FOR_EVER).contains(row);
   }
 
   /** An answer from tables alone waits until progress or the time of day reaches its version. */

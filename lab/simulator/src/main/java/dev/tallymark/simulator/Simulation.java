@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster under load and faults, then healed, closed and judged. */
 public final class Simulation {
@@ -70,6 +72,7 @@ public final class Simulation {
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
   private final Map<Long, Long> strandedLooks = new TreeMap<>();
+  private final Set<Long> stranded = new TreeSet<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final SortedMap<String, Long> seen = new TreeMap<>();
 
@@ -391,7 +394,9 @@ public final class Simulation {
         program,
         later -> new Change.ResumeProgram(program.id(), quotas, later),
         fleet -> {
-          Deployment now = requireNonNull(fleet.programs().get(program.name()));
+          if (!(stillRunning(program, fleet) instanceof Deployment now)) {
+            return;
+          }
           now.versionRuns().stream()
               .filter(run -> run.quotas() != quotas)
               .findFirst()
@@ -399,11 +404,21 @@ public final class Simulation {
         },
         fleet -> {
           tell(program.name() + " cannot be resumed, for its facts have expired");
-          Deployment now = requireNonNull(fleet.programs().get(program.name()));
-          if (now.runs().anyMatch(run -> run.quotas() == 0) || quotas > 0) {
+          if (stillRunning(program, fleet) instanceof Deployment now
+              && (now.runs().anyMatch(run -> run.quotas() == 0) || quotas > 0)) {
             operator.after(0, new Change.RemoveProgram(program.origin()), _ -> {});
           }
         });
+  }
+
+  /** A program whose quotas are changed is removed only if a write-off strands it. */
+  private @Nullable Deployment stillRunning(Deployment program, Fleet fleet) {
+    Deployment now = fleet.programs().get(program.name());
+    Violation.check(
+        now != null || stranded.contains(program.origin()),
+        "the catalog has the programs that were added and not removed",
+        program.name());
+    return now;
   }
 
   private void demandAnswersDuring(Silence silence) {
@@ -663,16 +678,7 @@ public final class Simulation {
       closeAll(through);
     }
     silent.ifPresent(one -> awaitProgressBeside(one, through));
-    await(
-        "every seal closes",
-        0,
-        () ->
-            subscribers.stream()
-                .filter(
-                    one ->
-                        one.judge().isRemoved()
-                            ? !one.hasEnded() && !one.hasLeft()
-                            : one.progress() < through));
+    await("every seal closes", 0, () -> subscribers.stream().filter(one -> one.awaits(through)));
   }
 
   private void awaitProgressBeside(SilentTally silent, long through) {
@@ -682,7 +688,7 @@ public final class Simulation {
         0,
         () ->
             atEveryNode.stream()
-                .filter(one -> one.isAtOneOf(silent.others()) && one.progress() < through));
+                .filter(one -> one.isAtOneOf(silent.others()) && one.awaits(through)));
     silent.end();
     await("every node serves again", 0, this::unwell);
     seen.put("tally nodes silent while depots closed", 1L);
@@ -791,6 +797,7 @@ public final class Simulation {
             _ -> true,
             progress -> {
               judge.checkCannotGoOn(run, progress);
+              stranded.add(run.origin());
               operator.after(0, new Change.RemoveProgram(run.origin()), _ -> {});
             });
       }

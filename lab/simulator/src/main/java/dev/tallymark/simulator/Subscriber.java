@@ -86,8 +86,9 @@ final class Subscriber {
     return !rows.containsKey(row) && !judge.mayHaveExpired(row, expiredThrough);
   }
 
-  boolean hasEnded() {
-    return ended;
+  /** Whether it lacks that progress, or the end of its stream if its program is removed. */
+  boolean awaits(long through) {
+    return judge.isRemoved() ? !ended && !left : progress < through;
   }
 
   boolean hasLeft() {
