@@ -20,6 +20,6 @@ If the chosen twins then have nothing of the site, that time stands for its last
 
 **What no design can mend.** Put every tally node back on an older disk, and destroy the site. Every byte that is left equals that of a fleet whose site burned down when those disks were copied.
 That fleet has delivered nothing since, and must go on with labels. The same holds if the site is destroyed while new twins have read only a part of its log. [The terms](../docs/guarantees.md#what-no-node-can-know) have this.
-Two narrow cases could be mended, and are not: the disks are lost between the call and the end of its round, and under a manual clock the lost site had closed beyond all others without telling the catalog.
+Two narrow cases were [mended later](bugs/a-write-off-forgot-disks-that-were-lost-meanwhile.md): the disks are lost between the call and the end of its round, and under a manual clock the lost site had closed beyond all others without telling the catalog.
 
 **Tests.** `WriteOffAfterLostDisksTest`, with two mutants. In this one case the simulator takes the catalog's bound for the end of the lost facts.

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.UnknownPast;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
@@ -130,7 +131,7 @@ final class Cluster {
    */
   boolean readsWrittenOffFacts(long origin, long since) {
     return depots.values().stream()
-        .filter(depot -> isWrittenOff(depot.name()) && since <= lastPossibleClose(depot))
+        .filter(depot -> isWrittenOff(depot.name()) && since <= lastPossibleClose(depot, origin))
         .anyMatch(
             depot ->
                 fleets().headMap(origin).values().stream()
@@ -141,11 +142,12 @@ final class Cluster {
   }
 
   /** Once every tally disk was lost too, the fleet can only bound how far the site had closed. */
-  private long lastPossibleClose(DepotRecord depot) {
+  private long lastPossibleClose(DepotRecord depot, long origin) {
     WriteOff writeOff =
         requireNonNull(newestFleet().sites().get(depot.name())).status().writeOff().orElseThrow();
-    return writeOff.unknownPast().isPresent() && copies().wasAnyLostBeforeWriteOff()
-        ? Math.max(depot.latestClose(), writeOff.lostThrough())
+    return writeOff.unknownPast().filter(UnknownPast::followsLostDisks).isPresent()
+            && copies().wasAnyLostBeforeWriteOff()
+        ? Math.max(depot.latestClose(), writeOff.lostThroughFor(origin))
         : depot.latestClose();
   }
 

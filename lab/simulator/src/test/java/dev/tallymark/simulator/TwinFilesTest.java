@@ -145,6 +145,20 @@ class TwinFilesTest {
   }
 
   @Test
+  void aWriteOffHoldsThoughOneTwinIsDamaged() {
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.COPY);
+    files("t0").damage(largest("t0"), 0);
+    fleet.world.run(40_000);
+    ScriptedFleet.site("d000").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d000", "fire", "admin"));
+    fleet.settle();
+    mend.run();
+    fleet.world.run(60_000);
+
+    assertThat(fleet.answers("t0", missing)).hasSameSizeAs(lost);
+  }
+
+  @Test
   void aDamagedFileIsNotCopied() {
     fleet.wipeAndStart("t1");
     FakeFiles.Name harmed = largest("t0");

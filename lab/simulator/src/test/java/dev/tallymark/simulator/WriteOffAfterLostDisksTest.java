@@ -4,8 +4,11 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.WriteOff;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +26,50 @@ class WriteOffAfterLostDisksTest {
     Deployment program = countBothSites();
     destroySite();
     loseEveryTallyDisk();
-
     writeOff();
+
+    assertGoesOnAfterAnAnnouncedLoss(program);
+  }
+
+  @Test
+  void norIfTheDisksAreLostWhileTheWriteOffIsUnderWay() {
+    Deployment program = countBothSites();
+    destroySite();
+    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.COPY);
+    writeOff();
+    assertThat(
+            WrittenOffSites.of(fleet.catalogOf("d000-a").current()).newest().map(WriteOff::holds))
+        .contains(false);
+    mend.run();
+    loseEveryTallyDisk();
+
+    assertGoesOnAfterAnAnnouncedLoss(program);
+  }
+
+  @Test
+  void norIfTheSiteHadClosedBeyondAllOthers() {
+    String source =
+        """
+      .decl o(n: number, at: time) .output o
+      o(n, w) :- tick(1h, w), w = 5h, n = count : { scan{depot: "d001", at: t}, w <= t, t < w + 1h }.
+      """;
+    Deployment own =
+        requireNonNull(
+            fleet.propose(new Change.AddProgram("own", source, 0, true)).programs().get("own"));
+    Deployment ofAll = countBothSites();
+    fleet.scan("F", "d001", 5 * HOUR, "arrive");
+    fleet.close(6 * HOUR, "d001");
+    assertThat(fleet.answers("t2", own)).containsExactly(List.of(1L, 5 * HOUR));
+    destroySite();
+    loseEveryTallyDisk();
+    writeOff();
+
+    assertGoesOnAfterAnAnnouncedLoss(ofAll);
+    assertThat(fleet.answers("t2", own)).isEmpty();
+    assertThat(fleet.tally("t2").node().suspended(own)).isPresent();
+  }
+
+  private void assertGoesOnAfterAnAnnouncedLoss(Deployment program) {
     fleet.scans(List.of("C", "D", "E"), "d000", 5 * HOUR, "arrive");
     fleet.close(7 * HOUR, "d000");
     fleet.world.run(30_000);

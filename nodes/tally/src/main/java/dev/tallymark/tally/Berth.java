@@ -420,7 +420,7 @@ final class Berth {
       return twin.lacks().areEasedBy(holdingsOf(offer));
     }
     if (twin == null) {
-      return offer.good();
+      return offer.good() || (damaged && isOnlyFenced(offer));
     }
     // Two hasty twins may copy each other at once, so neither gives up what cannot be had again.
     boolean hasNothingToLose =
@@ -428,6 +428,25 @@ final class Berth {
             || store.holdings().map(Holdings::decode).stream()
                 .allMatch(own -> own.programs().isEmpty());
     return hasty && offer.good() && hasPrograms(offer) && hasNothingToLose;
+  }
+
+  /** No twin is good during a write-off, and that waits for this berth to have one. */
+  private boolean isOnlyFenced(Note.Offer offer) {
+    Holdings held = holdingsOf(offer);
+    return held.fenced().round() > held.fenced().lastWon()
+        && fleet
+            .restartable()
+            .filter(
+                run -> run.priority() == shard.lane() && MissingFacts.ofRun(fleet, run).isPresent())
+            .allMatch(run -> held.programs().contains(run.id()) || !hasSaved(run));
+  }
+
+  private boolean hasSaved(Deployment run) {
+    return store
+        .holdings()
+        .map(Holdings::decode)
+        .filter(own -> own.programs().contains(run.id()))
+        .isPresent();
   }
 
   private void copyFrom(String lender) {

@@ -165,8 +165,7 @@ public final class Replacements {
   /** Calls back once, with the write-off as it is to be proposed. */
   public void findUnknownPast(Change.WriteOffSite asked, Consumer<Change.WriteOffSite> done) {
     Fleet fleet = catalog.current();
-    if (!(fleet.sites().get(asked.depot()) instanceof Site site
-        && UnknownPast.isPossible(fleet, site))) {
+    if (!(fleet.sites().get(asked.depot()) instanceof Site site && site.log().isPresent())) {
       done.accept(asked);
       return;
     }
@@ -177,12 +176,26 @@ public final class Replacements {
               boolean isByWall = ClosingClock.allowanceOf(fleet, context.genesis()).isPresent();
               long now = context.host().clock().wallMillis();
               long time = isByWall ? now : ClosedPast.of(logs, fleet, now).seen();
-              done.accept(
-                  new Change.WriteOffSite(
-                      asked.depot(),
-                      asked.reason(),
-                      asked.by(),
-                      Optional.of(UnknownPast.of(fleet, site, time))));
+              context
+                  .workers()
+                  .map(
+                      List.of(
+                          isByWall
+                              ? List.<Deployment>of()
+                              : List.copyOf(fleet.programs().values())),
+                      programs ->
+                          programs.stream()
+                              .filter(new RunPlanner(context.genesis())::mayAwaitOneSiteAlone)
+                              .map(Deployment::origin)
+                              .toList(),
+                      unbounded ->
+                          done.accept(
+                              new Change.WriteOffSite(
+                                  asked.depot(),
+                                  asked.reason(),
+                                  asked.by(),
+                                  Optional.of(
+                                      UnknownPast.of(fleet, site, time, unbounded.getFirst())))));
             });
   }
 

@@ -13,6 +13,7 @@ import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.need.RangeEnds;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
@@ -48,6 +49,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +83,8 @@ final class RunPlanner {
   private record Text(String source, int schemaRevision, RangeEnds ends) {}
 
   /** {@code reads} are the static relations that its answers depend on. */
-  private record Traits(Set<String> reads, List<Relation> outputs, boolean exactStamps) {}
+  private record Traits(
+      Set<String> reads, List<Relation> outputs, boolean exactStamps, boolean awaitsEveryDepot) {}
 
   private final Genesis genesis;
   private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
@@ -120,6 +123,12 @@ final class RunPlanner {
                     .map(Relation::name)
                     .filter(version.source()::contains)
                     .collect(Collectors.toCollection(TreeSet::new)));
+  }
+
+  /** Whether some version of it can have decided a row by the closes of one depot. */
+  boolean mayAwaitOneSiteAlone(Deployment program) {
+    return program.history().stream()
+        .anyMatch(version -> traitsOf(version).filter(Traits::awaitsEveryDepot).isEmpty());
   }
 
   /** Each output with its columns, in the order of the source. */
@@ -556,7 +565,14 @@ final class RunPlanner {
     return new Traits(
         ScopedProgram.staticsReadBy(analysis),
         program.outputs().stream().map(program::relation).toList(),
-        ExactStamps.holdFor(analysis));
+        ExactStamps.holdFor(analysis),
+        analysis.points().stream()
+            .flatMap(
+                point ->
+                    point instanceof Analysis.Waits waits ? waits.need().stream() : Stream.empty())
+            .allMatch(
+                wait ->
+                    !(wait instanceof Wait.Close close) || close.owners() instanceof Wait.Every));
   }
 
   private Schema schemaOf(ProgramVersion version) {

@@ -20,7 +20,7 @@ public record MissingFacts(long through, List<String> writtenOff) {
   /** For a run of the program with this origin that reads the facts from {@code since} on. */
   public static Optional<MissingFacts> ofRun(Fleet fleet, long origin, long since) {
     // A program that was added after a write-off has been accepted without those facts.
-    return find(fleet, since, writeOff -> origin <= writeOff.lastProgram());
+    return find(fleet, origin, since, writeOff -> origin <= writeOff.lastProgram());
   }
 
   /** For a run that is to be evaluated again as it is. */
@@ -35,16 +35,18 @@ public record MissingFacts(long through, List<String> writtenOff) {
 
   /** The same for one that reads the facts from {@code firstRead} on. */
   public static Optional<MissingFacts> ofNewProgram(Fleet fleet, long firstRead, StartPoint start) {
-    return find(fleet, firstRead, _ -> start.since().isEmpty());
+    return find(fleet, fleet.version() + 1, firstRead, _ -> start.since().isEmpty());
   }
 
-  private static Optional<MissingFacts> find(Fleet fleet, long since, Predicate<WriteOff> counts) {
+  private static Optional<MissingFacts> find(
+      Fleet fleet, long origin, long since, Predicate<WriteOff> counts) {
     List<Site> lost =
         WrittenOffSites.of(fleet).sites().stream()
             .filter(site -> counts.test(WrittenOffSites.writeOffOf(site)))
-            .filter(site -> since <= lostThrough(site))
+            .filter(site -> since <= lostThrough(site, origin))
             .toList();
-    long through = lost.stream().mapToLong(MissingFacts::lostThrough).max().orElse(Time.NEVER);
+    long through =
+        lost.stream().mapToLong(site -> lostThrough(site, origin)).max().orElse(Time.NEVER);
     Retention retention = fleet.retention();
     if (!retention.hasAllSince(since) && retention.expiredThrough() >= through) {
       return Optional.of(new MissingFacts(retention.expiredThrough(), List.of()));
@@ -54,8 +56,8 @@ public record MissingFacts(long through, List<String> writtenOff) {
         : Optional.of(new MissingFacts(through, lost.stream().map(Site::depot).toList()));
   }
 
-  private static long lostThrough(Site site) {
-    return WrittenOffSites.writeOffOf(site).lostThrough();
+  private static long lostThrough(Site site, long origin) {
+    return WrittenOffSites.writeOffOf(site).lostThroughFor(origin);
   }
 
   public boolean areWrittenOff() {

@@ -118,6 +118,7 @@ final class SiteChanges {
         fleet,
         (depot, held) ->
             (held.round() == last.round() ? held.inRound(held.round(), choices) : held)
+                .notingLostDisks(fleet)
                 .given(choice.lane(), requireNonNull(change.survived().get(depot)), ended));
   }
 

@@ -53,8 +53,13 @@ public record WriteOff(
     return forgottenPast().map(UnknownPast::through).orElseGet(this::heardThrough);
   }
 
+  /** The same for the answers of one program. */
+  public long lostThroughFor(long origin) {
+    return forgottenPast().map(past -> past.throughFor(origin)).orElseGet(this::heardThrough);
+  }
+
   private Optional<UnknownPast> forgottenPast() {
-    return unknownPast.filter(past -> heardThrough() <= past.joinedAt());
+    return unknownPast.filter(past -> past.followsLostDisks() && heardThrough() <= past.joinedAt());
   }
 
   private long heardThrough() {
@@ -75,7 +80,7 @@ public record WriteOff(
   /** Whether this run had facts of the site, and some shard has since been rebuilt without them. */
   boolean isForgottenBy(Deployment run) {
     if (forgottenPast().orElse(null) instanceof UnknownPast past) {
-      return run.origin() <= past.lastProgram() && run.since() <= past.through();
+      return run.origin() <= past.lastProgram() && run.since() <= past.throughFor(run.origin());
     }
     return survivedAtFirst.get(run.priority()) instanceof SurvivingCloses had
         && survived.get(run.priority()) instanceof SurvivingCloses has
@@ -84,6 +89,13 @@ public record WriteOff(
 
   WriteOff inRound(long newRound, List<Choice> made) {
     return new WriteOff(reason, by, newRound, made, holds, survived, survivedAtFirst, unknownPast);
+  }
+
+  /** Until it holds, the twins can still lose all that they had of the site without a trace. */
+  WriteOff notingLostDisks(Fleet fleet) {
+    Optional<UnknownPast> past =
+        holds ? unknownPast : unknownPast.map(it -> it.asOf(fleet, lastProgram()));
+    return new WriteOff(reason, by, round, choices, holds, survived, survivedAtFirst, past);
   }
 
   WriteOff given(Lane lane, SurvivingCloses reported, boolean ended) {
