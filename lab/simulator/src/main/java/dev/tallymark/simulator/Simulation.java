@@ -668,6 +668,11 @@ public final class Simulation {
     // A cap is drawn on in the catalog, which may have no quorum without that node.
     Optional<SilentTally> silent = isCapped() ? Optional.empty() : drills.silentTally();
     if (silent.isPresent()) {
+      // So is a stranded program resumed or removed.
+      await(
+          "a program that a write-off has stranded goes on or is removed",
+          0,
+          () -> judges.stream().filter(Simulation::isStranded).map(Judge::program));
       await("every tally node is a copy again", 0, cluster.copies()::notWhole);
       silent.get().begin();
     }
@@ -784,7 +789,7 @@ public final class Simulation {
   /** As the runbook says, once a program has had ample time to go on by itself. */
   private void removeStrandedPrograms() {
     for (Judge judge : judges) {
-      if (!judge.mayHaveLostAnswers() || judge.strandedRuns().isEmpty()) {
+      if (!isStranded(judge)) {
         strandedLooks.remove(judge.program().origin());
       } else if (strandedLooks.merge(judge.program().origin(), 1L, Long::sum)
           == STRANDED_MILLIS / LOOK_MILLIS) {
@@ -802,6 +807,10 @@ public final class Simulation {
             });
       }
     }
+  }
+
+  private static boolean isStranded(Judge judge) {
+    return judge.mayHaveLostAnswers() && !judge.strandedRuns().isEmpty();
   }
 
   private void tell(String what) {

@@ -85,6 +85,8 @@ class ReusedIdTest {
   void aLostRemovalHealsThoughTheProgramWasChangingItsLane() {
     Deployment departed = add("departed", "depart");
     fleet.scan("gone", "d001", 2, "depart");
+    fleet.close(2, "d000", "d001");
+    fleet.settle();
     Runnable sendSeals = fleet.loseSeals("d000");
     fleet.propose(new Change.SetPriority(departed.id(), Lane.CRITICAL, Optional.empty()));
     FakeDisk.Copy backup = fleet.tally("t0").disk().copy();

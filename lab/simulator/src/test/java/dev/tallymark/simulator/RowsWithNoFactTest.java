@@ -67,14 +67,16 @@ class RowsWithNoFactTest {
   void norOneThatAFilterPicksAndThatBeginsAtAListedTime() {
     String byShift =
         """
-      .decl shift(from: time, to: time) shift(0h, 12h). shift(12h, 26h). shift(26h, 40h).
       .decl o(text: symbol) .output o
-      o(cat(to_string(w / 1h), ":", to_string(n))) :- tick(1h, w), shift(s, w),
+      o(cat(to_string(w / 1h), ":", to_string(n))) :- tick(1h, w), region(from, to),
+            w = to_number(to) * 1h, s = to_number(from) * 1h,
           n = count : { scan{at: t}, s < t, t <= w }, n != 0.
       """;
 
+    put(0, "0 12", "12 26", "26 40");
+
     assertThat(reportsIfReplaced(byShift, REPORT.formatted("1h")))
-        .containsExactlyInAnyOrder("12:1 v1", "26:1 v1", "30:1 v2");
+        .containsExactlyInAnyOrder("12:1 v2", "26:1 v2", "30:1 v3");
   }
 
   @Test

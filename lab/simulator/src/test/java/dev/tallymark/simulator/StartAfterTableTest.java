@@ -63,14 +63,13 @@ class StartAfterTableTest {
   void aReplacementBeforeTheStartKeepsTheRowsThatAreOpenAtALaterTable() {
     ann.putRegion("2h", HOUR);
     ann.putRegion("2H", 20 * HOUR);
-    Deployment program = ann.deploy("p", MISSING, StartPoint.at(30 * HOUR));
+    Deployment program = ann.deploy("p", LOST, StartPoint.at(50 * HOUR));
     fleet.scan("open", "d000", 19 * HOUR, "arrive");
 
-    String longer =
-        MISSING
-            .replace("region(d, r),", "region(d, r), r = \"2h\",")
-            .replace("strlen(r)", "strlen(p)");
-    assertThat(ann.replace(program, longer, 10 * HOUR)).isEqualTo(done(10 * HOUR, "p"));
+    String shorter =
+        LOST.replace("(d, _)", "(d, \"2h\")").replace("20h", "4h")
+            + "o(p) :- scan{parcel: p, status: \"lost\"}.";
+    assertThat(ann.replace(program, shorter, 10 * HOUR)).isEqualTo(done(10 * HOUR, "p"));
     close(100);
 
     assertThat(parcelsOf(program)).containsExactly("open");

@@ -31,13 +31,23 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
   /** A filter is searched for its next tick over a leap year, or over so many ticks. */
   private static final long MAX_SEARCHED_TICKS = 1 << 20;
 
+  private static final long NEAR_TICKS = 1 << 10;
   private static final long SEARCHED_MILLIS = Duration.ofDays(367).toMillis();
 
-  /** The tests by which one rule picks some values of a tick. */
-  record Filter(Term tick, List<Literal> tests) {
+  /**
+   * The tests by which one rule picks some values of a tick, and all of its body that they need.
+   */
+  record Filter(Term tick, List<Literal> tests, List<Literal> fixed) {
     /** The first that passes, from a tick on. */
     OptionalLong next(long from, long period, FixedRules rules) {
-      long ticks = Math.min(SEARCHED_MILLIS / period + 2, MAX_SEARCHED_TICKS);
+      OptionalLong near = firstAmong(NEAR_TICKS, from, period, rules);
+      return near.isPresent()
+          ? near
+          : firstAmong(
+              Math.min(SEARCHED_MILLIS / period + 2, MAX_SEARCHED_TICKS), from, period, rules);
+    }
+
+    private OptionalLong firstAmong(long ticks, long from, long period, FixedRules rules) {
       var each = new Term.Variable("searched tick", Type.TIME);
       var body = new ArrayList<Literal>();
       body.add(
@@ -48,7 +58,7 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
               Optional.of(time(period)),
               Span.NOWHERE));
       body.add(Literals.equal(tick, each));
-      body.addAll(tests);
+      body.addAll(fixed);
       return rules.greatest(Linear.of(each).times(-1).toTerm(), body).stream()
           .map(it -> -it)
           .findAny();
@@ -67,14 +77,13 @@ record TickWindow(long period, long before, long after, long lag, List<Filter> f
         Variables.bound(
             timeless.stream().filter(Literal.Comparison.class::isInstance).toList(), own);
     Set<Term.Variable> known = Variables.bound(timeless, own);
+    List<Literal> fixed =
+        timeless.stream().filter(one -> known.containsAll(Variables.of(one))).toList();
     List<Literal> concerned =
-        timeless.stream()
-            .filter(one -> known.containsAll(Variables.of(one)))
-            .filter(one -> !Collections.disjoint(Variables.of(one), computed))
-            .toList();
+        fixed.stream().filter(one -> !Collections.disjoint(Variables.of(one), computed)).toList();
     // Each computed variable has one equation that only defines it.
     return concerned.size() > computed.size() - own.size()
-        ? Optional.of(new Filter(tick.arguments().getFirst(), concerned))
+        ? Optional.of(new Filter(tick.arguments().getFirst(), concerned, fixed))
         : Optional.empty();
   }
 

@@ -27,6 +27,9 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Before it is compressed. The largest of the examples takes about a hundredth of this. */
   private static final int MAX_PLAN_BYTES = 2 << 20;
 
+  /** The guards of a stretch copy the rules, as its larger budget of steps allows. */
+  private static final int MAX_DIVIDED_PLAN_BYTES = 3 * MAX_PLAN_BYTES;
+
   /**
    * The guards of a start or an end may cost several times a draft, and so may those of a stretch.
    */
@@ -43,7 +46,9 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
     byte[] encoded = PlanCodec.encode(plan);
     var stored = StoredPlan.ofThisBuild(encoded, plan.schema().revision());
-    if (encoded.length > MAX_PLAN_BYTES || stored.decode(plan.schema()).isEmpty()) {
+    boolean isDivided = !lookBack.startPoint().scope().stretches().isEmpty();
+    if (encoded.length > (isDivided ? MAX_DIVIDED_PLAN_BYTES : MAX_PLAN_BYTES)
+        || stored.decode(plan.schema()).isEmpty()) {
       var start = new Span(source, 0, 0);
       return Result.refused(
           List.of(
