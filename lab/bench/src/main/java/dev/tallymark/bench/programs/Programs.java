@@ -74,11 +74,6 @@ public final class Programs {
         .toList();
   }
 
-  /** The names of the shapes that read most facts of most depots. */
-  public static List<String> broadShapes() {
-    return Shape.all().stream().filter(shape -> shape.family().isBroad()).map(Shape::name).toList();
-  }
-
   public List<Program> take(int count) {
     return Stream.generate(this::next).limit(count).toList();
   }

@@ -59,11 +59,6 @@ final class Fuel {
     }
   }
 
-  /** Gives up the rest of the turn. */
-  void exhaust() {
-    left = 0;
-  }
-
   /** For compressing or saving them. */
   void spendOnBytes(long bytes) {
     spend(bytes / BYTES_A_UNIT);

@@ -141,11 +141,6 @@ final class Self {
     lastForgottenEpoch = Math.min(lastForgottenEpoch, Math.max(pair().epoch(), site().epoch()));
   }
 
-  /** Whether every twin has confirmed its restored log, from which no pair has gone on yet. */
-  boolean isBorneOut() {
-    return lastForgottenEpoch != Long.MAX_VALUE;
-  }
-
   boolean isPastForgottenTerms() {
     return pair().epoch() > lastForgottenEpoch;
   }

@@ -91,10 +91,6 @@ final class ArrangementStore {
     return live.get(id);
   }
 
-  long greatestId() {
-    return nextId - 1;
-  }
-
   List<StoredFile> files() {
     return live.values().stream().flatMap(one -> one.rows.files().stream()).distinct().toList();
   }

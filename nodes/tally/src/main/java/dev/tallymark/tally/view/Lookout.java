@@ -41,7 +41,6 @@ public final class Lookout {
     ASK_TWIN,
     NODE,
     TWIN,
-    /** A node of an earlier build drops it. */
     MISSED
   }
 
