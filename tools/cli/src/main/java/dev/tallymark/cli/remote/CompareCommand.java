@@ -3,7 +3,6 @@ package dev.tallymark.cli.remote;
 import dev.tallymark.client.Caveats;
 import dev.tallymark.client.Event;
 import dev.tallymark.client.Question;
-import dev.tallymark.client.Refused;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.util.List;
@@ -49,19 +48,10 @@ final class CompareCommand extends RemoteCommand {
     OptionalLong after = start == null ? OptionalLong.empty() : OptionalLong.of(start);
     var before = new Collected();
     String running = program.path("source").asString();
-    try {
-      // Under a later schema the same text may count other facts, or be refused.
-      fleet
-          .subscriber()
-          .ask(
-              new Question(running, after, since, OptionalLong.empty(), Optional.of(name)), before);
-    } catch (Refused e) {
-      if (e.status() != 400 || !e.problem().path("detail").asString("").contains("`schema_of`")) {
-        throw e;
-      }
-      note("Until the nodes are upgraded, differences that an added column causes are not shown.");
-      fleet.subscriber().ask(new Question(running, after, since, OptionalLong.empty()), before);
-    }
+    // Under a later schema the same text may count other facts, or be refused.
+    fleet
+        .subscriber()
+        .ask(new Question(running, after, since, OptionalLong.empty(), Optional.of(name)), before);
     if (before.through.isEmpty()) {
       throw new Failure(
           Exit.NO, "Some depot has closed nothing yet, so there is no history to compare.");

@@ -75,24 +75,6 @@ class PartialResultsIT {
         .contains("have expired");
   }
 
-  @Test
-  void compareGoesOnAtANodeOfAnEarlierBuildAndSaysWhatItCannotShow() throws Exception {
-    URI node =
-        nodes.start(
-            request ->
-                request.target().contains("schema_of=p")
-                    ? new Reply(
-                        400, "{'detail': 'It does not know the query parameter `schema_of`.'}")
-                    : Reply.ok(
-                        request.target().startsWith("/v1/ask")
-                            ? "{'question': {'through': 7, 'outputs': {}}}\n{'done': true}\n"
-                            : "{'source': ''}"));
-    Path file = json("question.dl", "");
-    assertThat(
-            InProcess.run("programs", "compare", "p", file, "--url", node, "--token", "t").exits(0))
-        .contains("an added column", "0 the same");
-  }
-
   /** No row has a label here: those that are missing were lost with their site. */
   @Test
   void everyCommandThatReadsAnswersNamesAWriteOff() throws Exception {
