@@ -41,10 +41,13 @@
     <slf4j.version>2.0.20</slf4j.version>
     <vertx.version>5.2.3</vertx.version>
     <test.jvm>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm>
-    <!-- bin/test sets these, to run the simulator's tests beside the others and not before them. -->
+    <!-- bin/test sets these, to run the slowest modules' tests beside the others and not before them. -->
     <skipTests>false</skipTests>
     <skip.units>${skipTests}</skip.units>
+    <skip.oracle>${skipTests}</skip.oracle>
+    <skip.tally>${skipTests}</skip.tally>
     <skip.simulator>${skipTests}</skip.simulator>
+    <skip.module>${skip.units}</skip.module>
   </properties>
 
   <dependencyManagement>
@@ -200,7 +203,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>${test.jvm}</argLine>
-            <skipTests>${skip.units}</skipTests>
+            <skipTests>${skip.module}</skipTests>
             <!-- BuildScriptsTest fails if a class has tests and its name is not among these. -->
             <includes>
               <include>**/*Test.java</include>

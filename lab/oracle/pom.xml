@@ -12,6 +12,10 @@
   <artifactId>tallymark-oracle</artifactId>
   <description>Independent evaluators and random programs, to judge the engine by.</description>
 
+  <properties>
+    <skip.module>${skip.oracle}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>

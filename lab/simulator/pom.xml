@@ -12,6 +12,10 @@
   <artifactId>tallymark-simulator</artifactId>
   <description>A whole cluster in one thread, replayable from a seed.</description>
 
+  <properties>
+    <skip.module>${skip.simulator}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>
@@ -45,13 +49,13 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <skipTests>${skip.simulator}</skipTests>
           <!-- The seeds, the mutants and the squeezes take minutes each: side by side on a large machine. -->
-          <forkCount>0.125C</forkCount>
-          <!-- Escape analysis is off because the compiler of JDK 25.0.3 can crash after it
-               (JDK-8376104), as it once did among the mutants' many classes. 60 seeds took no more
-               CPU without it. Remove the option once the JDK has the fix. -->
-          <argLine>${test.jvm} -XX:-DoEscapeAnalysis</argLine>
+          <forkCount>0.1875C</forkCount>
+          <!-- So that SqueezedTest and SimulationTest, which take longest, begin early. -->
+          <runOrder>reversealphabetical</runOrder>
+          <!-- Each mutant and squeeze loads the classes anew, and ends before the optimizing compiler
+               has paid for itself. See journal/the-mutants-run-without-the-optimizing-compiler.md. -->
+          <argLine>${test.jvm} -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m -XX:MetaspaceSize=512m -XX:+UseParallelGC</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -12,6 +12,10 @@
   <artifactId>tallymark-tally</artifactId>
   <description>Shards on twins, and the answers that they find.</description>
 
+  <properties>
+    <skip.module>${skip.tally}</skip.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>

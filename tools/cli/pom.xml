@@ -124,7 +124,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- Each test starts a fleet: one at a time on a small machine, more on a large one. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.1875C</forkCount>
         </configuration>
       </plugin>
     </plugins>

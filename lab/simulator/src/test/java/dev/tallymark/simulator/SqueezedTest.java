@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -24,34 +24,47 @@ import org.junit.jupiter.api.TestFactory;
 class SqueezedTest {
   private static final long FIRST_SEED = Long.getLong("squeezed.firstSeed", 0);
   private static final long SEEDS = Long.getLong("squeezed.seeds", 60);
-  private static final int THREADS =
-      Integer.getInteger(
-          "squeezed.threads", Math.min(4, Runtime.getRuntime().availableProcessors()));
+  private static final ExecutorService POOL =
+      Executors.newFixedThreadPool(
+          Integer.getInteger(
+              "squeezed.threads", Math.min(4, Runtime.getRuntime().availableProcessors())),
+          Thread.ofPlatform().daemon().factory());
 
-  @TestFactory
-  Stream<DynamicTest> everyPromiseIsKept() throws IOException {
-    return Mutant.read("squeezes.txt").stream()
-        .filter(squeeze -> squeeze.name().contains(System.getProperty("squeezed.only", "")))
-        .map(
-            squeeze ->
-                dynamicTest(
-                    squeeze.name(),
-                    () -> assertThat(failuresUnder(squeeze)).as(squeeze.name()).isEmpty()));
+  @AfterAll
+  static void stop() {
+    POOL.shutdownNow();
   }
 
-  private static List<String> failuresUnder(Mutant squeeze) throws Exception {
-    var system = new MutatedSystem(squeeze.edits(), List.of(Mutant.SEEDS));
-    var runs = new ArrayList<Callable<Optional<String>>>();
-    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-        .forEach(
-            seed -> runs.add(() -> system.failureOf(seed).map(failure -> describe(seed, failure))));
-    var failures = new ArrayList<String>();
-    try (var pool = Executors.newFixedThreadPool(THREADS)) {
-      for (Future<Optional<String>> run : pool.invokeAll(runs)) {
-        run.get().ifPresent(failures::add);
-      }
-    }
-    return failures;
+  /** All runs are queued at once, so that no thread waits for a squeeze's slowest seed. */
+  @TestFactory
+  List<DynamicTest> everyPromiseIsKept() throws IOException {
+    return Mutant.read("squeezes.txt").stream()
+        .filter(squeeze -> squeeze.name().contains(System.getProperty("squeezed.only", "")))
+        .map(SqueezedTest::start)
+        .toList();
+  }
+
+  private static DynamicTest start(Mutant squeeze) {
+    Future<MutatedSystem> system =
+        POOL.submit(() -> new MutatedSystem(squeeze.edits(), List.of(Mutant.SEEDS)));
+    List<Future<Optional<String>>> runs =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .mapToObj(seed -> POOL.submit(() -> failureOf(system.get(), seed)))
+            .toList();
+    return dynamicTest(
+        squeeze.name(),
+        () -> {
+          var failures = new ArrayList<String>();
+          for (Future<Optional<String>> run : runs) {
+            run.get().ifPresent(failures::add);
+          }
+          assertThat(failures).as(squeeze.name()).isEmpty();
+        });
+  }
+
+  private static Optional<String> failureOf(MutatedSystem system, long seed)
+      throws ReflectiveOperationException {
+    return system.failureOf(seed).map(failure -> describe(seed, failure));
   }
 
   private static String describe(long seed, Throwable failure) {
