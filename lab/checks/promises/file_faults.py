@@ -1,4 +1,4 @@
-"""Episodes in which the files that hold a twin's rows are damaged, cut short or lost."""
+"""Episodes in which the files that hold a twin's rows are damaged, cut short, old or lost."""
 import contextlib
 import hashlib
 import os
@@ -24,7 +24,13 @@ def zero_a_page(path, place):
         os.pwrite(file.fileno(), bytes(min(PAGE_BYTES, path.stat().st_size - place)), place)
 
 
-HARMS = {"flipped": flip_a_bit, "zeroed": zero_a_page, "truncated": os.truncate, "deleted": lambda path, _: path.unlink()}
+def put_an_older_file_in_place(path, _):
+    """As a disk that has lost a write leaves a file: whole, and with another's contents."""
+    oldest = min(path.parent.glob("*" + path.suffix), key=lambda other: other.stat().st_mtime)
+    path.write_bytes(oldest.read_bytes())
+
+
+HARMS = {"flipped": flip_a_bit, "zeroed": zero_a_page, "truncated": os.truncate, "deleted": lambda path, _: path.unlink(), "old": put_an_older_file_in_place}
 
 
 def digest(path):

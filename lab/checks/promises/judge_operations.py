@@ -5,12 +5,14 @@ from math import inf
 import model
 from history import UNKNOWN, History, time_or
 from judge import Judge, Verdict, need_of
+from judge_conditions import ConditionJudge
 from judge_files_and_stops import FileAndStopJudge
 from judge_late_facts import LateFactJudge
 from judge_manifests import ManifestJudge
 from judge_modules import ModuleJudge
 from judge_races import RaceJudge
 from judge_replies import ReplyJudge
+from judge_teams import TeamJudge
 
 # For each mistake: the status that refuses it, the line that the refusal names, and the promises.
 MISTAKES = {
@@ -58,7 +60,8 @@ def judge(entries):
             ManifestJudge(history, verdict).run()
         if history.of["weighed"]:
             LateFactJudge(history, verdict).run()
-        ModuleJudge(history, verdict).run()
+        for kind in (ModuleJudge, ConditionJudge, TeamJudge):
+            kind(history, verdict).run()
     return verdict
 
 
