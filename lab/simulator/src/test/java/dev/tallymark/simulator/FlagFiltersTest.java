@@ -72,6 +72,19 @@ class FlagFiltersTest {
   }
 
   @Test
+  void aPatternWithAPrefixIsAFlagToo() {
+    fleet.scans(List.of("TR-", "TR-x"), "d001", 2_000, "depart");
+    Deployment numbered = deploy("numbered", "match(\"TR-[0-9]+\", p)");
+    assertThat(sent)
+        .isNotEmpty()
+        .allMatch(item -> item instanceof Item.Rows rows && rows.count() == 1);
+    Deployment others = deploy("others", "!match(\"TR-[0-9]+\", p)");
+
+    assertThat(answers(numbered)).containsExactly("TR-1");
+    assertThat(answers(others)).containsExactlyInAnyOrder("NG-1", "CG-1", "TR-", "TR-x");
+  }
+
+  @Test
   void soDoesOneThatAsksForThePrefixOnlyInOnePlace() {
     String rules =
         LAST.formatted("substr(p, 0, 2) = \"TR\"")

@@ -286,7 +286,9 @@ record StreamSelection(
       body.add(
           flag >= 0 && literal instanceof Comparison test
               ? new Comparison(
-                  test.operator(),
+                  test.operator() == Operator.EQUAL || test.operator() == Operator.MATCH
+                      ? Operator.EQUAL
+                      : Operator.NOT_EQUAL,
                   row.get(spec.columns().size() + flag),
                   new Term.Numeric(1, Type.NUMBER),
                   test.span())

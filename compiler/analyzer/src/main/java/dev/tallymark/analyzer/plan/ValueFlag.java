@@ -24,6 +24,7 @@ import java.util.Optional;
  *
  * @param column a blinded column of the stream, or its owner for {@link #placeIn}
  * @param length negative for all the rest
+ * @param text or a {@link PrefixPattern} that the value must match: see {@link #matching}
  */
 public record ValueFlag(int column, long start, long length, String text) {
   /** Each is computed for every fact, outside any program's budget. */
@@ -37,6 +38,17 @@ public record ValueFlag(int column, long start, long length, String text) {
 
   private static final int LONGEST_TEXT = 64;
 
+  /** As the start and the length, it says that the text is a pattern. */
+  private static final long PATTERN = Long.MIN_VALUE;
+
+  private static ValueFlag matching(int column, String pattern) {
+    return new ValueFlag(column, PATTERN, PATTERN, pattern);
+  }
+
+  public boolean isPattern() {
+    return start == PATTERN && length == PATTERN && PrefixPattern.isOne(text);
+  }
+
   /**
    * Not a test, but the place of the fact in its depot's log. With the depot, it tells apart the
    * facts that differ only in columns which a row lacks. It is negative for a fact that differs
@@ -48,6 +60,13 @@ public record ValueFlag(int column, long start, long length, String text) {
 
   /** The flag that decides a literal, if that is such a test of a blinded column of the fact. */
   public static Optional<ValueFlag> deciding(Literal literal, Atom fact, Relation stream) {
+    if (literal
+            instanceof Comparison(Operator operator, Term.Symbol(String pattern), Variable value, _)
+        && (operator == Operator.MATCH || operator == Operator.NOT_MATCH)
+        && pattern.length() <= LONGEST_TEXT) {
+      return Optional.of(matching(fact.arguments().indexOf(value), pattern))
+          .filter(one -> one.isPattern() && one.testsBlindedValueOf(stream));
+    }
     if (!(literal instanceof Comparison(Operator operator, Term left, Term right, _))
         || (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL)
         || !((left instanceof Term.Symbol ? left : right) instanceof Term.Symbol(String text))
@@ -68,7 +87,7 @@ public record ValueFlag(int column, long start, long length, String text) {
               Optional.of(new ValueFlag(fact.arguments().indexOf(value), start, length, text));
           default -> Optional.empty();
         };
-    return flag.filter(one -> one.testsBlindedValueOf(stream));
+    return flag.filter(one -> !one.isPattern() && one.testsBlindedValueOf(stream));
   }
 
   /** Binds the flag's value, given the stream's atom. Only a depot can evaluate it. */
@@ -77,7 +96,10 @@ public record ValueFlag(int column, long start, long length, String text) {
     List<Term> operands =
         List.of(value, new Term.Numeric(start, Type.NUMBER), new Term.Numeric(length, Type.NUMBER));
     Literal test =
-        Literals.equal(new Term.Call(Functor.SUBSTR, operands, Type.SYMBOL), new Term.Symbol(text));
+        isPattern()
+            ? new Comparison(Operator.MATCH, new Term.Symbol(text), value, fact.span())
+            : Literals.equal(
+                new Term.Call(Functor.SUBSTR, operands, Type.SYMBOL), new Term.Symbol(text));
     return new Literal.Aggregate(
         result,
         Literal.Fold.COUNT,

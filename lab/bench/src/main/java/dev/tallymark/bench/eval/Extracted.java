@@ -17,7 +17,6 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.query.Substring;
 import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Column;
@@ -26,6 +25,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.FlagTest;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.node.link.RowOrder;
@@ -60,6 +60,7 @@ final class Extracted {
   private final Map<Long, Remainder> remainders = new HashMap<>();
   private final Map<Guard, Set<Long>> guardedRemainders = new HashMap<>();
   private final Schema schema;
+  private final Map<ValueFlag, FlagTest> flagTests = new HashMap<>();
   private final Blinder blinder = new Blinder(SmallFleet.cipher());
   private final List<Sender> senders = new ArrayList<>();
   private final Map<Guard, Set<Integer>> guarded = new HashMap<>();
@@ -192,9 +193,8 @@ final class Extracted {
         continue;
       }
       byte[] utf8 = ((String) values.get(flag.column())).getBytes(UTF_8);
-      Substring part = Substring.of(utf8, 0, utf8.length, flag.start(), flag.length());
-      String text = new String(utf8, part.from(), part.to() - part.from(), UTF_8);
-      Values.writeNumber(out, text.equals(flag.text()) ? 1 : 0);
+      Values.writeNumber(
+          out, flagTests.computeIfAbsent(flag, FlagTest::new).holds(utf8, 0, utf8.length) ? 1 : 0);
     }
   }
 

@@ -2,11 +2,11 @@ package dev.tallymark.depot.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.token.Blinder;
+import dev.tallymark.node.link.FlagTest;
 import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
@@ -102,9 +102,8 @@ final class LocatedFact {
     return blinder.putToken(bytes, starts[column + 1] - length, length, target);
   }
 
-  /** Whether that part of the symbol in the flag's column is this text. */
-  boolean has(ValueFlag flag, byte[] text) {
-    return RowMatcher.holds(flag, text, bytes, starts);
+  boolean passes(FlagTest test) {
+    return test.holds(bytes, starts);
   }
 
   int shardBy(int key, int shards) {

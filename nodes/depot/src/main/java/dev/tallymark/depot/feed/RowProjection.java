@@ -1,12 +1,11 @@
 package dev.tallymark.depot.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.link.FlagTest;
 import dev.tallymark.node.link.RowMatcher;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowSelection.Equality;
@@ -161,11 +160,11 @@ final class RowProjection implements Selector {
     }
     for (int i = 0; i < spec.flags().size(); i++) {
       ValueFlag flag = spec.flags().get(i);
-      byte[] text = flag.text().getBytes(UTF_8);
+      var test = new FlagTest(flag);
       Writer verdict =
           all.get(flag.column()).role() == Column.Role.OWNER
               ? (fact, out) -> Values.writeNumber(out, fact.identity().placeWithin(flag.length()))
-              : (fact, out) -> Values.writeNumber(out, fact.stored().has(flag, text) ? 1 : 0);
+              : (fact, out) -> Values.writeNumber(out, fact.stored().passes(test) ? 1 : 0);
       writers.add(description.ifRead(spec.columns().size() + i, verdict, constant(0L)));
     }
     return writers;

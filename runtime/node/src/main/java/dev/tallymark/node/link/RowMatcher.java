@@ -1,11 +1,8 @@
 package dev.tallymark.node.link;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.query.Substring;
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * columns that they test, however many constants there are. Any thread may use it.
  */
 public final class RowMatcher {
-  /** A flag that is worked out from a fact. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record FlagTest(ValueFlag flag, byte[] text) {}
 
   /** One filter, and the next with the same hash. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -46,7 +40,7 @@ public final class RowMatcher {
       long hash = 0;
       for (Equality test : filter.equalities()) {
         if (rows == null && test.value() instanceof ValueFlag flag) {
-          flags.add(new FlagTest(flag, flag.text().getBytes(UTF_8)));
+          flags.add(new FlagTest(flag));
         } else {
           positions.add(rows == null ? test.column() : test.positionIn(rows));
           values.add(Values.encode(List.of(test.value() instanceof ValueFlag ? 1L : test.value())));
@@ -75,14 +69,6 @@ public final class RowMatcher {
     return new RowMatcher(filters, spec);
   }
 
-  /** Whether that part of the symbol in the flag's column of a fact is this text. */
-  public static boolean holds(ValueFlag flag, byte[] text, byte[] fact, int[] starts) {
-    int end = starts[flag.column() + 1];
-    int first = end - Values.symbolLength(fact, starts[flag.column()]);
-    Substring part = Substring.of(fact, first, end, flag.start(), flag.length());
-    return Arrays.equals(fact, part.from(), part.to(), text, 0, text.length);
-  }
-
   /** {@code starts} is as {@link Values#locate} fills it. */
   public boolean passes(byte[] bytes, int[] starts, long clock) {
     for (Shape shape : shapes) {
@@ -103,7 +89,7 @@ public final class RowMatcher {
 
   private static boolean allHold(FlagTest[] tests, byte[] fact, int[] starts) {
     for (FlagTest test : tests) {
-      if (!holds(test.flag, test.text, fact, starts)) {
+      if (!test.holds(fact, starts)) {
         return false;
       }
     }
