@@ -100,6 +100,23 @@ public final class ExactStamps {
         .toList();
   }
 
+  /**
+   * Of the bounds of a wait that settles an exact atom, one column alone if no stamp is below that.
+   * A row with a clock and a sliding window has many more, which no sift can evaluate.
+   */
+  List<Term> simplest(List<Term> bounds, Literal.Atom atom) {
+    List<Rule> rules = needs.dependencies().rules(atom.relation());
+    for (int column = 0; bounds.size() > 1 && column < atom.arguments().size(); column++) {
+      int own = column;
+      if (bounds.contains(atom.arguments().get(own))
+          && rules.stream()
+              .allMatch(rule -> timesReachedBy(rule).contains(rule.head().arguments().get(own)))) {
+        return List.of(atom.arguments().get(own));
+      }
+    }
+    return bounds;
+  }
+
   static boolean mayHaveNoTime(Wait wait) {
     return wait.through().stream().map(Linear::of).anyMatch(PartialCalls::areIn);
   }

@@ -162,8 +162,8 @@ public final class StartGuards {
     for (Literal literal : body) {
       if (literal instanceof Literal.Atom atom && stamps.isExact(atom.relation())) {
         for (Wait wait : stamps.settling(atom)) {
-          ways.add(
-              new Lateness(wait.through(), List.of(StampTests.later(wait.through(), start)), true));
+          List<Term> times = stamps.simplest(wait.through(), atom);
+          ways.add(new Lateness(times, List.of(StampTests.later(times, start)), true));
         }
       } else if (literal instanceof Literal.Point point) {
         for (Wait wait : waits.getOrDefault(point, List.of())) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Removes the aggregates that need no close. A test that more input cannot undo holds of the final
@@ -189,8 +190,17 @@ public final class StreamThresholds {
 
     var row = new ArrayList<>(count.outer());
     row.add(names.fresh("count", count.result().type()));
-    Atom head = names.declare(clause.name("reached"), row, body, clause.span());
-    ranks.add(new Step.Rank(head, members));
+    // A start copies a rule for each of its atoms that can be the later one.
+    Predicate<Step.Rank> isTheSame =
+        one ->
+            one.members().equals(members)
+                && Steps.group(one).equals(count.outer())
+                && one.head().arguments().getLast().type() == count.result().type();
+    if (ranks.stream().noneMatch(isTheSame)) {
+      ranks.add(
+          new Step.Rank(names.declare(clause.name("reached"), row, body, clause.span()), members));
+    }
+    Atom head = ranks.stream().filter(isTheSame).findFirst().orElseThrow().head();
     row.set(row.size() - 1, count.result());
     return new Atom(head.relation(), List.copyOf(row), head.span());
   }
