@@ -49,6 +49,14 @@ public final class Due {
     await(depots instanceof Depots.All ? 1 + 2 * stream : 2 + 2 * stream, time);
   }
 
+  public void awaitAll(Due other) {
+    for (int dial = 0; dial < other.times.length; dial++) {
+      if (other.set[dial]) {
+        await(dial, other.times[dial]);
+      }
+    }
+  }
+
   public OptionalLong at(int dial) {
     return dial < set.length && set[dial] ? OptionalLong.of(times[dial]) : OptionalLong.empty();
   }

@@ -21,6 +21,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
@@ -50,6 +52,9 @@ public final class Arrangement {
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
   private final SiftFamilies families = new SiftFamilies();
+
+  /** Since the last append. Thousands of programs ask about the same few positions. */
+  private final Map<Long, Long> earliestByPosition = new ConcurrentHashMap<>();
 
   public Arrangement(Schema schema, ArrangementSpec spec, ArrangementContext context) {
     this(
@@ -149,6 +154,7 @@ public final class Arrangement {
   /** Tells those who listen of the rows from this position on. */
   private void announce(long first) {
     peaks.noteRowsFrom(first);
+    earliestByPosition.clear();
     watches.hear(first, head(), position -> hashOfKey(get(position, keyColumn())), context.workers);
     var _ = nextRows.extend(2 * (head() - first));
   }
@@ -216,9 +222,11 @@ public final class Arrangement {
   /** The least clock of the rows from this one to the end of its segment. */
   long earliestFrom(long position) {
     Segment segment = segmentAt(position);
-    return position == segment.start()
-        ? segment.earliest()
-        : segment.leastFrom(rowOf(position), clockColumn());
+    if (position == segment.start()) {
+      return segment.earliest();
+    }
+    return earliestByPosition.computeIfAbsent(
+        position, _ -> segment.leastFrom(rowOf(position), clockColumn()));
   }
 
   /** No other arrangement of its context has had this number. */

@@ -13,6 +13,7 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,23 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   public boolean hasNewRows() {
+    return hasUnqueuedRows() && !canPutOffNewRows();
+  }
+
+  private boolean hasUnqueuedRows() {
     return queued < table().arrangement().head();
+  }
+
+  /**
+   * It is woken anyway when its first window ends, and no new row can be due before. Meanwhile it
+   * folds whole segments, for which the groups are fetched from memory once.
+   */
+  private boolean canPutOffNewRows() {
+    return table().arrangement().head() < table().arrangement().segmentEnd(queued)
+        && aim != null
+        && knownEnd.isPresent()
+        && aim.furthest(stream) < knownEnd.getAsLong()
+        && windows.start(knownEnd.getAsLong()) <= totals.from();
   }
 
   @Override
@@ -161,6 +178,20 @@ final class CountedInput extends ArrangedInput {
     return knownEnd;
   }
 
+  /** It has none to show, but the rows that it has put off may name further depots. */
+  @Override
+  Optional<CandidateTrial.Preview> previewCandidates(long mostRows) {
+    long end = table().arrangement().head();
+    if (!hasUnqueuedRows() || !canPutOffNewRows() || hasRowsToFold) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        (batch, _) -> {
+          var _ = counter.foldSome(end, batch);
+          return counter.hasRowsBefore(end);
+        });
+  }
+
   @Override
   List<Engine.Holdup> holdups(Cut cut) {
     return totals.holdups(cut);
@@ -170,7 +201,9 @@ final class CountedInput extends ArrangedInput {
   boolean awaits(Cut cut) {
     var due = new Due(cut.streams());
     addStepsTo(due);
-    return due.isReachedBy(cut) || totals.awaits(cut);
+    return due.isReachedBy(cut)
+        || totals.awaits(cut)
+        || (hasUnqueuedRows() && cut.furthest(stream) >= knownEnd.orElse(Time.NEVER));
   }
 
   @Override

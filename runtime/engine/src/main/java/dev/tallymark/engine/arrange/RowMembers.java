@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.BatchOperator.Filter;
@@ -165,7 +166,7 @@ final class RowMembers {
       return known;
     }
     long before = requireNonNull(engine).work();
-    boolean isDone = engine.run(FUEL_PER_TURN);
+    boolean isDone = run(engine);
     batch.work += (engine.work() - before) * RowBatch.VALUES_PER_FUEL;
     if (!isDone) {
       return null;
@@ -173,6 +174,19 @@ final class RowMembers {
     asked.accept(takeVerdict(window));
     asked = null;
     return ofEarlier(segment, row, window, words);
+  }
+
+  /** A search for holdups survives such a failure, and the program must then meet it itself. */
+  private boolean run(Engine evaluator) {
+    try {
+      return evaluator.run(FUEL_PER_TURN);
+    } catch (Runaway | StackOverflowError failure) {
+      engine = null;
+      asked = null;
+      members.clear();
+      awaited.clear();
+      throw failure;
+    }
   }
 
   /** The same for a row that has been asked about, or that is known to give no member. */

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.wait;
 
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.seal.Cut;
@@ -26,6 +27,11 @@ final class Gates {
   private @Nullable Cut cut;
   private long cutNumber;
 
+  /** The earliest times of all its rows. Null once one has left, until it is asked for. */
+  private @Nullable Due due;
+
+  private boolean mayHaveEmptyGates;
+
   Gates(Cellar cellar) {
     this.cellar = cellar;
   }
@@ -41,6 +47,42 @@ final class Gates {
       busy.add(gate);
     }
     gate.heap.add(time, row);
+    if (due != null) {
+      await(gate, time, due);
+    }
+  }
+
+  /** To be called whenever a row leaves a gate. */
+  void noteRemoval() {
+    due = null;
+    mayHaveEmptyGates = true;
+  }
+
+  /** Rows mostly wait for the end of a window, and a look at each depot's gate is a cache miss. */
+  Due due() {
+    if (due == null) {
+      var all = new Due(0);
+      for (Gate gate : busy) {
+        if (gate.heap.size() > 0) {
+          await(gate, gate.heap.earliest(), all);
+        }
+      }
+      due = all;
+    }
+    return due;
+  }
+
+  /** Whether it is known, without a look at the gates, that the cut opens none of them. */
+  boolean stayShutUnder(Cut given) {
+    return due != null && !due.isReachedBy(given);
+  }
+
+  private static void await(Gate gate, long time, Due due) {
+    if (gate.stream == Gate.TICKS) {
+      due.awaitTicks(time);
+    } else {
+      due.awaitClose(gate.stream, gate.depots, time);
+    }
   }
 
   /** All that have rows, and some that had. Between two {@link #tidy}s it only grows. */
@@ -71,8 +113,11 @@ final class Gates {
    * @return whether it did, so that whoever remembers gates must ask again
    */
   boolean tidy() {
-    busy.forEach(gate -> gate.listed = gate.heap.size() > 0);
-    busy.removeIf(gate -> !gate.listed);
+    if (mayHaveEmptyGates) {
+      busy.forEach(gate -> gate.listed = gate.heap.size() > 0);
+      busy.removeIf(gate -> !gate.listed);
+      mayHaveEmptyGates = false;
+    }
     if (byKey.size() < pruneAt) {
       return false;
     }

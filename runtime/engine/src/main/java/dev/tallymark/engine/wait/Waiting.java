@@ -154,12 +154,16 @@ public final class Waiting {
    * @return false if the fuel ran out first
    */
   public boolean wake(Cut cut, IntConsumer met) {
+    if (gates.stayShutUnder(cut)) {
+      return true;
+    }
     for (List<Gate> all = gates.busy(); nextGate < all.size(); nextGate++) {
       Gate gate = all.get(nextGate);
       while (gate.heap.size() > 0 && gate.heap.earliest() <= gates.through(gate, cut)) {
         if (machine.exhausted()) {
           return false;
         }
+        gates.noteRemoval();
         if (wakesOneByOne) {
           woken.add(gate.heap.takeFirst());
         } else {
@@ -180,6 +184,9 @@ public final class Waiting {
 
   /** Whether {@link #wake} would take any row from its gate. */
   public boolean awaits(Cut cut) {
+    if (gates.stayShutUnder(cut)) {
+      return false;
+    }
     for (Gate gate : gates.busy()) {
       if (gate.heap.size() > 0 && gate.heap.earliest() <= gates.through(gate, cut)) {
         return true;
@@ -189,12 +196,8 @@ public final class Waiting {
   }
 
   public void addTo(Due due) {
-    for (Gate gate : gates.busy()) {
-      if (gate.heap.size() > 0 && gate.stream == Gate.TICKS) {
-        due.awaitTicks(gate.heap.earliest());
-      } else if (gate.heap.size() > 0) {
-        due.awaitClose(gate.stream, gate.depots, gate.heap.earliest());
-      }
+    if (!gates.busy().isEmpty()) {
+      due.awaitAll(gates.due());
     }
   }
 
@@ -249,6 +252,7 @@ public final class Waiting {
     }
     cancelled.clear(row);
     cancelledCount--;
+    gates.noteRemoval();
     store.release(row);
     return true;
   }

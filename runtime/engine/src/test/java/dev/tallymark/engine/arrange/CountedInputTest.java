@@ -62,6 +62,22 @@ class CountedInputTest {
   }
 
   @Test
+  void rowsThatArePutOffAreCountedAtTheirDepotsClose() {
+    CountedInput input = inputOf(PARCELS_BY_DEPOT);
+    Arrangement rows = input.table().arrangement();
+    Cut open = Cut.level(new Roster(List.of("d0", "d1")), 1, 0);
+    input.aimAt(open);
+    rows.append(Values.encode(List.of("a", "d0", 1L)));
+    assertThat(totalsOf(input)).isEmpty();
+
+    rows.append(Values.encode(List.of("b", "d1", 2L)));
+    assertThat(input.hasNewRows()).isFalse();
+    input.settle(open);
+    assertThat(input.awaits(open.after(0, "d1", 8))).isFalse();
+    assertThat(input.awaits(open.after(0, "d1", 9))).isTrue();
+  }
+
+  @Test
   void eachDepotsTotalComesWithItsOwnCloseAndOnlyOnce() {
     CountedInput input = inputOf(PARCELS_BY_DEPOT);
     Arrangement rows = input.table().arrangement();
