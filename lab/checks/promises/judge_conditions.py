@@ -27,7 +27,8 @@ class ConditionJudge(Judge):
             if call["status"] in DONE and call["value"] is not None:
                 outdated[call["tag"]] = min(outdated[call["tag"]], call["t"])
         for call in reads:
-            self.expect(call["etag"] and values.setdefault(call["etag"], call["found"]) == call["found"], "P3", "one tag stands for two values", *self.where(call))
+            value = values.setdefault(call["etag"], call["found"])
+            self.expect(call["etag"] and value == call["found"], "P3", "one tag stands for two values", *self.where(call))
             self.expect(call["sent"] <= outdated[call["etag"]], "P1 P2 P3", "a tag is shown after a confirmed change used it up", *self.where(call))
 
     def winners(self, reads, changes):
