@@ -5,7 +5,6 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.depot.log.SegmentKeys;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Topic;
@@ -73,21 +72,23 @@ class BackfillTest {
   }
 
   @Test
-  void aProgramAboutOneParcelFindsItByTheFiltersOfTheLog() {
-    for (String parcel : List.of("nowhere", "p1", "p40", "p" + HOURS)) {
+  void aProgramAboutOneParcelFindsItByTheIndexOfSymbols() {
+    for (int hour = HOURS + 1; hour <= 5 * HOURS; hour++) {
+      String prefix = hour + "_";
+      fleet.scans(
+          IntStream.range(0, 60).mapToObj(i -> prefix + i).toList(),
+          "d000",
+          hour * HOUR,
+          "delivered");
+      fleet.close(hour * HOUR, "d000");
+    }
+    for (String parcel : List.of("nowhere", "p1", "p40", "200_0", "400_59")) {
       Deployment one =
           add("about_" + parcel, SEEN.replace("p}.", "p}, p = \"%s\".".formatted(parcel)));
       fleet.world.run(20_000);
       assertThat(fleet.answers("t0", one))
           .isEqualTo(parcel.equals("nowhere") ? List.of() : List.of(List.of(parcel)));
     }
-    assertThat(
-            fleet
-                .member("d000-a")
-                .disk()
-                .items()
-                .subMap(SegmentKeys.endingAt(0), SegmentKeys.afterAll()))
-        .isNotEmpty();
   }
 
   @Test

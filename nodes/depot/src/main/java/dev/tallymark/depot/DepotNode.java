@@ -361,17 +361,25 @@ public final class DepotNode implements Depot {
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
       disclosure = new DisclosureThread(host, genesis, catalog, depot, cipher);
-      feeds =
-          new LaneFeeds(
-              host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
-      feeds.overhear(member::heardFromTwin);
-      feeds.standByWhile(member::mayTakeOver);
-      feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
       BooleanSupplier isHeld = () -> requireNonNull(owner).holdsFeeds();
       var parts =
           new LookupThread.Site(
               depot, log, committed, cipher, disclosure, member::mayTakeOver, isHeld);
-      new LookupThread(host, genesis, catalog, parts);
+      var lookups = new LookupThread(host, genesis, catalog, parts);
+      feeds =
+          new LaneFeeds(
+              host,
+              genesis,
+              catalog,
+              depot,
+              log,
+              committed,
+              cipher,
+              disclosure::trafficOf,
+              lookups);
+      feeds.overhear(member::heardFromTwin);
+      feeds.standByWhile(member::mayTakeOver);
+      feeds.holdWhile(() -> owner != null && owner.holdsFeeds());
     }
 
     Optional<String> trouble() {

@@ -9,6 +9,7 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.LogFollower;
 import dev.tallymark.depot.lookup.DepotLookups;
+import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.depot.lookup.LogView;
 import dev.tallymark.depot.lookup.LookupLimits;
 import dev.tallymark.engine.token.TokenCipher;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +40,10 @@ import org.jspecify.annotations.Nullable;
  * Runs a node's {@link DepotLookups} on a thread of the background lane, so that no question delays
  * a fact, a close or a seal. Its methods are for the node's first thread.
  *
- * <p>There is no thread and no index until the site gets its first lookup.
+ * <p>There is no thread and no index until the site gets its first lookup, or a long backfill that
+ * wants only certain symbols.
  */
-final class LookupThread {
+final class LookupThread implements EntryFinder {
   private static final long FOLLOW_MILLIS = 5_000;
   private static final int MAX_PENDING_ROUNDS = 64;
 
@@ -81,6 +84,20 @@ final class LookupThread {
     if (DepotLookups.hasIndex(node)) {
       var _ = worker();
     }
+  }
+
+  @Override
+  public void find(List<Facts> wanted, Consumer<Found> reply) {
+    node.clock()
+        .after(
+            0,
+            () -> {
+              if (site.committed.leads() || site.mayTakeOver.getAsBoolean()) {
+                LogFollower.Head head = site.log.head();
+                Worker other = worker();
+                other.host.clock().after(0, () -> other.find(wanted, head).ifPresent(reply));
+              }
+            });
   }
 
   private void receive(String from, byte[] body) {
@@ -188,6 +205,16 @@ final class LookupThread {
           charge(round.requests().get(i), outcomes.get(i));
         }
         host.network().send(to, Topic.LOOKUP, reply.apply(outcomes));
+      }
+    }
+
+    Optional<Found> find(List<Facts> wanted, LogFollower.Head head) {
+      moveTo(head);
+      indexing.within(0);
+      try {
+        return lookups.findEntries(wanted, this);
+      } catch (LogFollower.Overtaken _) {
+        return Optional.empty();
       }
     }
 

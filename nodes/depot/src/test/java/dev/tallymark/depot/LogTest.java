@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.FactIndex;
 import dev.tallymark.depot.log.Log;
-import dev.tallymark.depot.log.SegmentKeys;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.Batch;
@@ -87,21 +86,6 @@ class LogTest {
     assertThat(disk.get(state)).isNotNull();
     new Log(disk, Scans.STREAMS).truncate(0);
     assertThat(disk.get(state)).isNull();
-  }
-
-  @Test
-  void theFilterOfASegmentGoesWithAnyOfItsEntries() {
-    Disk disk = new World(1).start("a", Host::disk).node();
-    var log = new Log(disk, Scans.STREAMS);
-    log.rename(1);
-    for (int end = 1; end <= 3; end++) {
-      log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(Scans.scan("P", end)))));
-      disk.write(new Batch().put(SegmentKeys.endingAt(end), new byte[1]));
-    }
-    log.truncate(1);
-    assertThat(disk.scan(SegmentKeys.endingAt(0), SegmentKeys.afterAll(), 9, 999))
-        .extracting(Disk.Item::key)
-        .containsExactly(SegmentKeys.endingAt(1));
   }
 
   /** What the index keeps in memory is filled, dropped and rebuilt along the way. */

@@ -7,6 +7,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.fakes.SmallFleet;
@@ -153,7 +154,8 @@ public final class FeedCost {
                   log.log(),
                   log,
                   Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES])),
-                  _ -> FlowTraffic.uncollected());
+                  _ -> FlowTraffic.uncollected(),
+                  EntryFinder.NONE);
           log.tellWatcher();
         });
     // A flow with no programs is sealed once they have all been started.

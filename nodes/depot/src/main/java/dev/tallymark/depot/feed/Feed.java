@@ -4,6 +4,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.disclose.KeyCheck;
+import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.language.core.Schema;
@@ -55,7 +56,8 @@ final class Feed {
       Lane lane,
       Kennel kennel,
       Optional<TokenCipher> cipher,
-      Function<Order, FlowTraffic> traffic) {}
+      Function<Order, FlowTraffic> traffic,
+      EntryFinder finder) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
@@ -68,6 +70,7 @@ final class Feed {
   private final Lane lane;
   private final Kennel kennel;
   private final Function<Order, FlowTraffic> traffic;
+  private final EntryFinder finder;
   private final Optional<TokenCipher> cipher;
   private final CommittedLog log;
   private final Alarm turn;
@@ -128,6 +131,7 @@ final class Feed {
     lane = setup.lane;
     kennel = setup.kennel;
     traffic = setup.traffic;
+    finder = setup.finder;
     cipher = setup.cipher;
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
@@ -246,9 +250,6 @@ final class Feed {
   private void turn() {
     followCatalog();
     parts().dispatcher().yieldToFlows(flowsAreBusy);
-    if (flowsAreBusy) {
-      parts().works().filters().putOff();
-    }
     flowsAreBusy = false;
     parts().work();
     unjudged.entrySet().stream()
@@ -301,7 +302,16 @@ final class Feed {
       var workers = new HistoryWorkers(host.clock(), historyThreads, log, () -> turn.within(0));
       parts =
           new Parts(
-              Works.of(host, genesis, depot, lane, log, links::size, workers, new Blinder(cipher)),
+              Works.of(
+                  host,
+                  genesis,
+                  depot,
+                  lane,
+                  log,
+                  links::size,
+                  workers,
+                  new Blinder(cipher),
+                  finder),
               kennel,
               () -> turn.within(0),
               this::lose);

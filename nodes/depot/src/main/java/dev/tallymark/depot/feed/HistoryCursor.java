@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.seal.Mark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +29,9 @@ final class HistoryCursor {
   private static final long FIRST_ENTRIES = 8;
   private static final long MAX_ENTRIES = 2_048;
   private static final long FACTS_A_SEGMENT = 65_536;
+
+  /** Fewer take milliseconds to read, and are no reason to keep an index. */
+  private static final long FEWEST_FACTS_LOOKED_UP = 16_384;
 
   /** Each place where subscriptions begin costs the workers a new index, so some begin early. */
   private static final int MOST_BEGINNINGS = 16;
@@ -75,7 +79,8 @@ final class HistoryCursor {
 
   private final BitSet wanted = new BitSet();
   private final Map<SubscriptionList, BitSet> served = new WeakHashMap<>();
-  private SegmentFilters.@Nullable Search search;
+  private @Nullable SymbolSkip skip;
+  private boolean wantsNothing;
   private int searchedFor;
 
   /** The stops have all that the pass wants of the entries before this one. */
@@ -243,21 +248,24 @@ final class HistoryCursor {
   private void planNext(long end, Fuel fuel) {
     long limit = begun.higherKey(planned) instanceof Long next ? Math.min(end, next) : end;
     BitSet current = wantedBefore(planned + 1);
-    if (search == null || searchedFor != current.length()) {
+    if (skip == null || searchedFor != current.length()) {
       searchedFor = current.length();
-      search =
-          works
-              .filters()
-              .search(listed(current).stream().map(one -> one.selector().guard()).toList());
+      List<Guard> guards = listed(current).stream().map(one -> one.selector().guard()).toList();
+      wantsNothing = guards.stream().allMatch(Guard::passesNothing);
+      skip = new SymbolSkip();
+      if (!wantsNothing && factsBefore(limit) - factsBefore(planned) >= FEWEST_FACTS_LOOKED_UP) {
+        skip.ask(guards, works.genesis().schema(), works.finder(), works.host().clock());
+      }
       fuel.spend(searchedFor);
     }
-    long skipped = search.skip(planned, limit, fuel);
+    long skipped = wantsNothing ? limit : Math.min(limit, skip.next(planned));
     if (skipped > planned) {
       planned = skipped;
       return;
     }
     HistorySpool.Segment segment =
-        spool.segmentAt(planned, Math.min(limit, planned + entriesASegment));
+        spool.segmentAt(
+            planned, skip.endOfRun(planned, Math.min(limit, planned + entriesASegment)));
     var shares = new ArrayList<Share>();
     BitSet missing = shareOut(segment, shares);
     if (!missing.isEmpty()) {
@@ -267,6 +275,10 @@ final class HistoryCursor {
     stops.add(new Stop(segment, planned, segment.to, shares));
     planned = segment.to;
     fuel.spend(Fuel.A_READ);
+  }
+
+  private long factsBefore(long position) {
+    return works.log().prefix(position).marks().stream().mapToLong(Mark::count).sum();
   }
 
   /** Adds what the segment's jobs have for this pass to the shares, and returns the rest. */

@@ -7,6 +7,7 @@ import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.disclose.KeyCheck;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
@@ -87,7 +88,8 @@ public final class LaneFeeds {
       Log log,
       CommittedLog committed,
       Optional<TokenCipher> cipher,
-      Function<Order, FlowTraffic> traffic) {
+      Function<Order, FlowTraffic> traffic,
+      EntryFinder finder) {
     this.catalog = catalog;
     this.log = log;
     clock = host.clock();
@@ -107,7 +109,8 @@ public final class LaneFeeds {
               lane,
               requireNonNull(pools.get(lane)),
               cipher.map(TokenCipher::copy),
-              traffic);
+              traffic,
+              finder);
       feeds.put(lane, new FeedThread(host, setup, log, committed::contradictedBy));
       alarms.put(lane, new Alarm(clock, () -> tell(lane)));
     }

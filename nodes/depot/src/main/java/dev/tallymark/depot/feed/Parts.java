@@ -266,7 +266,6 @@ final class Parts {
   void stop() {
     leashed.forEach(Program::release);
     dispatcher.stop();
-    works.filters().stop();
     dropHistory();
   }
 
@@ -292,7 +291,6 @@ final class Parts {
     }
     suspendStopped();
     if (more || !awake.isEmpty() || !unstarted.isEmpty()) {
-      works.filters().putOff();
       again.run();
     }
   }
@@ -358,7 +356,6 @@ final class Parts {
     running.put(program.id(), program);
     fuel.spendOnBytes(program.weighGuards());
     starts++;
-    works.filters().putOffForDeploys();
     roll = null;
     if (ready) {
       // Flows can then place all newcomers in one turn, and tell their twins of them in one seal.

@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.token.Blinder;
@@ -25,7 +26,7 @@ record Works(
     String depot,
     Lane lane,
     CommittedLog log,
-    SegmentFilters filters,
+    EntryFinder finder,
     Statics statics,
     List<AddedColumns> added,
     Unclaimed unclaimed,
@@ -38,7 +39,16 @@ record Works(
   static Works of(
       Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
     var workers = new HistoryWorkers(host.clock(), List.of(host), log, () -> {});
-    return of(host, genesis, depot, lane, log, twins, workers, new Blinder(Optional.empty()));
+    return of(
+        host,
+        genesis,
+        depot,
+        lane,
+        log,
+        twins,
+        workers,
+        new Blinder(Optional.empty()),
+        EntryFinder.NONE);
   }
 
   static Works of(
@@ -49,14 +59,15 @@ record Works(
       CommittedLog log,
       IntSupplier twins,
       HistoryWorkers workers,
-      Blinder blinder) {
+      Blinder blinder,
+      EntryFinder finder) {
     return new Works(
         host,
         genesis,
         depot,
         lane,
         log,
-        new SegmentFilters(host, log, genesis.schema()),
+        finder,
         new Statics(genesis.statics(), genesis.schema()),
         AddedColumns.ofStreams(genesis.schema()),
         new Unclaimed(host.clock(), log, twins),
@@ -70,7 +81,7 @@ record Works(
   /** For a history worker, on its thread. The two share only what never changes. */
   Works onThread(Host worker, CommittedLog itsLog) {
     var own = new HistoryWorkers(worker.clock(), List.of(worker), itsLog, () -> {});
-    return of(worker, genesis, depot, lane, itsLog, () -> 1, own, blinder.copy());
+    return of(worker, genesis, depot, lane, itsLog, () -> 1, own, blinder.copy(), finder);
   }
 
   /** Starts every key of the lane. */

@@ -8,11 +8,13 @@ import dev.tallymark.seal.Out;
 enum IndexKeys {
   KEPT_LATE(1),
   CHECKPOINT(5),
-  PAGE(6),
-  SEGMENT_FILTER(7);
+  PAGE(6);
 
   /** The kinds that only version 1 of the stored format has, when each fact had its own key. */
   private static final int[] RETIRED = {0, 2, 3, 4};
+
+  /** Versions up to 6 of the stored format may have filters of this kind, which nothing reads. */
+  private static final int FILTERS = 7;
 
   private final int number;
 
@@ -26,6 +28,10 @@ enum IndexKeys {
 
   Out key(int stream) {
     return key().octet(stream >>> Byte.SIZE).octet(stream);
+  }
+
+  static void deleteFilters(Batch batch) {
+    batch.deletePrefix(Space.FACTS.key().octet(FILTERS).toBytes());
   }
 
   static void deleteRetired(Batch batch) {

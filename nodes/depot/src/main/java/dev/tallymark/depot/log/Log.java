@@ -353,7 +353,7 @@ public final class Log {
       index.move(facts, at, expiry.start());
     }
     index.forget(expiry.forgotten(), batch);
-    SegmentKeys.dropBefore(expiry.start(), batch);
+    IndexKeys.deleteFilters(batch);
     joins.headMap(expiry.start()).clear();
     rebase(next, batch);
   }
@@ -440,7 +440,6 @@ public final class Log {
   /** The facts that it cuts off are set aside. */
   public void truncate(long newLength) {
     Invariant.check(newLength >= committed, "what is committed stays");
-    long oldLength = length;
     for (long at = newLength; at < length; at++) {
       setAside.keep(stored(at));
     }
@@ -455,9 +454,6 @@ public final class Log {
     while (length > newLength) {
       var batch = new Batch().delete(key(length - 1));
       index.removeLast(batch);
-      if (length == oldLength) {
-        SegmentKeys.dropFrom(newLength, batch);
-      }
       if (read(length - 1) instanceof Entry.State state) {
         states.remove(state, length - 1, batch);
       } else if (read(length - 1) instanceof Entry.Sources sources) {

@@ -97,6 +97,11 @@ public final class DepotLookups {
         .orElseGet(() -> all(NotServed.LATER, round));
   }
 
+  /** Among the entries that are indexed so far. Empty if the index cannot tell. */
+  public Optional<EntryFinder.Found> findEntries(List<EntryFinder.Facts> wanted, LogView log) {
+    return withIndex(log, open -> open.findEntries(wanted, log)).flatMap(found -> found);
+  }
+
   public static List<LookupOutcome> all(LookupOutcome outcome, LookupRound round) {
     return Collections.nCopies(round.requests().size(), outcome);
   }

@@ -5,6 +5,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.storage.FileStore;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -29,6 +30,9 @@ final class SymbolIndex {
   }
 
   private static final int WORK_AN_ENTRY = 20;
+
+  /** A backfill that wants more symbols would keep lookups waiting. */
+  private static final int MOST_SYMBOLS_A_PASS = 1_024;
 
   private final FileStore folder;
   private final Supplier<Schema> schema;
@@ -111,6 +115,43 @@ final class SymbolIndex {
       }
     }
     return positions.size() > limits.entries() ? Optional.empty() : Optional.of(positions);
+  }
+
+  /** Empty if some of the facts have only common symbols, or if there are too many symbols. */
+  Optional<EntryFinder.Found> findEntries(List<EntryFinder.Facts> wanted, LogView log) {
+    var _ = follow(log);
+    if (wanted.stream()
+            .flatMap(facts -> facts.conditions().stream())
+            .mapToLong(one -> one.hashes().size())
+            .sum()
+        > MOST_SYMBOLS_A_PASS) {
+      return Optional.empty();
+    }
+    var positions = new LongAVLTreeSet();
+    for (EntryFinder.Facts facts : wanted) {
+      Optional<LongSet> fewest =
+          facts.conditions().stream()
+              .flatMap(one -> findEach(facts.stream(), one).stream())
+              .min(Comparator.comparingInt(LongSet::size));
+      if (fewest.isEmpty()) {
+        return Optional.empty();
+      }
+      positions.addAll(fewest.get());
+    }
+    return Optional.of(new EntryFinder.Found(log.start(), end, positions));
+  }
+
+  /** Only each symbol by itself has to be rare. */
+  private Optional<LongSet> findEach(int stream, EntryFinder.Condition condition) {
+    var positions = new LongOpenHashSet();
+    for (long hash : condition.hashes().toLongArray()) {
+      Optional<LongSet> found = find(stream, condition.column(), LongSet.of(hash));
+      if (found.isEmpty()) {
+        return found;
+      }
+      positions.addAll(found.get());
+    }
+    return Optional.of(positions);
   }
 
   /** The stream must be one of the schema. */
