@@ -252,7 +252,9 @@ final class Berth {
 
   private void tendFiles() {
     store.files().scrubIfDue();
-    if (twin != null && (store.isDamaged() || store.files().hasDamageIn(twin.filesInUse()))) {
+    if (twin != null
+        && (store.isDamaged()
+            || (store.files().hasDamage() && store.files().hasDamageIn(twin.filesInUse())))) {
       stopForDamage();
     }
     if (!placed && store.isDamaged() && irreplaceable().isEmpty()) {

@@ -21,9 +21,12 @@ public final class ArrangementUpkeep {
   private static final long REVIEW_MILLIS = 200;
 
   /** Polls and reviews visit every reader, so among many programs they are further apart. */
-  private static final int PROGRAMS_PER_POLL_MILLI = 100;
+  private static final int PROGRAMS_PER_POLL_MILLI = 25;
 
-  private static final int PROGRAMS_PER_REVIEW_MILLI = 4;
+  /** Answers that wait for no close wait for a poll. */
+  private static final long LONGEST_POLL_MILLIS = 125;
+
+  private static final int PROGRAMS_PER_REVIEW_MILLI = 2;
 
   /** How long a review gives way to programs that have work, as they have at a close. */
   private static final long PATIENCE_MILLIS = 300;
@@ -46,8 +49,7 @@ public final class ArrangementUpkeep {
   public void step(int programs, boolean areAtRest) {
     long now = clock.steadyMillis();
     if (arrangements.intake().hasNewRows() && now >= pollDue) {
-      arrangements.poll();
-      pollDue = now + POLL_MILLIS + programs / PROGRAMS_PER_POLL_MILLI;
+      poll(programs);
     }
     if (arrangements.intake().hasNewRows()) {
       turn.by(pollDue);
@@ -64,6 +66,14 @@ public final class ArrangementUpkeep {
     if (dropping) {
       turn.by(dropDue);
     }
+  }
+
+  /** Shows the readers all rows so far: see {@link Arrangements#poll}. */
+  public void poll(int programs) {
+    arrangements.poll();
+    pollDue =
+        clock.steadyMillis()
+            + Math.min(POLL_MILLIS + programs / PROGRAMS_PER_POLL_MILLI, LONGEST_POLL_MILLIS);
   }
 
   private void drop() {

@@ -70,6 +70,9 @@ final class RowFrontier {
 
     /** Where a seal puts the arrangements. Those that were not ordered stay where they are (I3). */
     Coverage claimedBy(DepotClaim seal, Collection<Long> arrangements) {
+      if (seal.rows().elsewhere().isEmpty() && ordered.containsAll(arrangements)) {
+        return Coverage.level(seal.coverage().usual());
+      }
       var elsewhere = new TreeMap<>(seal.rows().elsewhere());
       elsewhere.keySet().retainAll(arrangements);
       for (long id : arrangements) {

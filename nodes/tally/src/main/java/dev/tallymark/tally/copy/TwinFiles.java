@@ -55,7 +55,7 @@ public final class TwinFiles {
     return urgentChecks > 0;
   }
 
-  boolean hasDamage() {
+  public boolean hasDamage() {
     return !damaged.isEmpty();
   }
 

@@ -13,7 +13,6 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.StoredFile;
-import dev.tallymark.tally.checkpoint.StageLayers;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -200,10 +199,7 @@ final class Checkpoints {
   /** The files that the twin reads, and those that the checkpoint under way is going to name. */
   Set<StoredFile> filesInUse() {
     var files = new LinkedHashSet<>(evaluations.arrangements().files());
-    evaluations.all().stream()
-        .flatMap(one -> one.lastSave().stream())
-        .flatMap(StageLayers::files)
-        .forEach(files::add);
+    evaluations.all().forEach(one -> files.addAll(one.savedFiles()));
     if (saving != null) {
       saving.programs.files().forEach(files::add);
     }

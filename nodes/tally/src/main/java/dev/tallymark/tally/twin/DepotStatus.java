@@ -77,9 +77,13 @@ final class DepotStatus {
             .allMatch(source -> source.couldRepeatFrom(saved.usualPosition(source.depot())));
   }
 
-  /** What the depots know of a program. Each tells every shard, so only the first counts it. */
+  /** Each depot tells every shard, so only the first counts them. */
+  long undefinedResults(long program) {
+    return context.remarks().undefinedResults(program, context.place().shard() == 0);
+  }
+
+  /** What the depots know of a program. */
   Meters meters(long program) {
-    long undefined = context.remarks().undefinedResults(program, context.place().shard() == 0);
     long now = context.host().clock().steadyMillis();
     Meters.Backfill backfill =
         sources.stream()
@@ -90,7 +94,7 @@ final class DepotStatus {
                         .backfillOf(program, source.depot(), now)
                         .orElseGet(() -> source.progress().meters(program, now)))
             .reduce(Meters.Backfill.NONE, Meters.Backfill::plus);
-    return new Meters(0, 0, 0, 0, undefined, backfill);
+    return new Meters(0, 0, 0, 0, undefinedResults(program), backfill);
   }
 
   List<TwinView.Depot> view() {

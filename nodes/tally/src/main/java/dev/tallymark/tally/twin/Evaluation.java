@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
@@ -82,6 +83,7 @@ final class Evaluation implements InputOwner {
   /** By stage. Empty before the first save, and from the start of each until it has ended. */
   private List<StageLayers> lastSave = List.of();
 
+  private List<StoredFile> savedFiles = List.of();
   private long savedBytes;
   private boolean hasWorkedSinceSave = true;
 
@@ -474,6 +476,11 @@ final class Evaluation implements InputOwner {
     return lastSave;
   }
 
+  /** Those of its {@link #lastSave}. */
+  List<StoredFile> savedFiles() {
+    return savedFiles;
+  }
+
   /** What its last complete save takes on the disk. */
   long savedBytes() {
     return savedBytes;
@@ -487,11 +494,13 @@ final class Evaluation implements InputOwner {
   /** No later layer can lie on its last save, unless the one that begins now is completed. */
   void beginSave() {
     lastSave = List.of();
+    savedFiles = List.of();
     hasWorkedSinceSave = false;
   }
 
   void endSave(List<StageLayers> saved) {
     lastSave = saved;
+    savedFiles = List.copyOf(saved.stream().flatMap(StageLayers::files).toList());
     savedBytes = saved.stream().mapToLong(StageLayers::bytes).sum();
   }
 

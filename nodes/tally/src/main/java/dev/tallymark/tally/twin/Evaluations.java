@@ -279,9 +279,10 @@ final class Evaluations {
     return hasUrgentCut && !awake.hasQuick();
   }
 
-  /** Each stage has now been given all the tuples that follow from its cut. */
+  /**
+   * Each stage has now been given all the tuples that follow from its cut, and been shown the rows.
+   */
   void sealed(Mostly<StageCuts> newer) {
-    arrangements.poll();
     changed = true;
     askResting(unfiled, Evaluation::dues, (one, dues) -> sleepers.file(one.program().id(), dues));
     unfiled.clear();

@@ -74,6 +74,7 @@ final class Frontier implements DepotSource.Owner {
   private final RowPacer pacer;
   private final DepotSource.Context context;
   private final TreeMap<String, DepotSource> sources = new TreeMap<>();
+  private final Map<String, DepotSource> byName = new HashMap<>();
   private final Map<String, DepotSource> byNode = new HashMap<>();
 
   private final Remarks remarks = new Remarks();
@@ -562,7 +563,7 @@ final class Frontier implements DepotSource.Owner {
   }
 
   private DepotSource source(String depot) {
-    return requireNonNull(sources.get(depot));
+    return byName.computeIfAbsent(depot, _ -> requireNonNull(sources.get(depot)));
   }
 
   private DepotSource enrol(String depot) {

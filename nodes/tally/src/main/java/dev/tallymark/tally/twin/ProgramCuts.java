@@ -55,6 +55,7 @@ final class ProgramCuts {
   private ProgramSet held = ProgramSet.NONE;
   private @Nullable Mostly<Cut> cuts;
   private boolean old;
+  private boolean areNew;
   private boolean hasLastClose;
   private boolean releasedHistory;
   private long historyRestMillis;
@@ -99,8 +100,16 @@ final class ProgramCuts {
       made = context.switchedOff().raise(made);
       cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made);
       old = false;
+      areNew = true;
     }
     return cuts;
+  }
+
+  /** Whether they have been made anew since this was last asked. */
+  boolean areNew() {
+    boolean since = areNew;
+    areNew = false;
+    return since;
   }
 
   /**

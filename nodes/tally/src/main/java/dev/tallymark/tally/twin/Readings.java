@@ -40,7 +40,11 @@ public final class Readings {
         .isPresent();
   }
 
-  Meters ofRun(long run) {
+  long undefinedOfRun(long run) {
+    return evaluations.meters(run).undefinedResults() + frontier.status().undefinedResults(run);
+  }
+
+  private Meters ofRun(long run) {
     return evaluations.meters(run).plus(frontier.status().meters(run));
   }
 
@@ -50,7 +54,7 @@ public final class Readings {
     return evaluations.all().stream()
         .map(Evaluation::program)
         .filter(other -> other.origin() == origin && other.id() != run)
-        .mapToLong(other -> ofRun(other.id()).undefinedResults())
+        .mapToLong(other -> undefinedOfRun(other.id()))
         .sum();
   }
 

@@ -25,7 +25,8 @@ final class Remarks {
   private int suspensions;
 
   void claimed(String depot, DepotClaim claim) {
-    DepotClaim before = claims.put(depot, claim);
+    boolean saysMore = !claim.holding().isEmpty() || !claim.suspended().isEmpty();
+    DepotClaim before = saysMore ? claims.put(depot, claim) : claims.remove(depot);
     suspensions += claim.suspended().size() - (before == null ? 0 : before.suspended().size());
     claim.undefined().forEach(one -> countUndefined(one.program(), depot, one.count()));
   }

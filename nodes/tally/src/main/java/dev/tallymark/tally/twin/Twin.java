@@ -264,7 +264,7 @@ public final class Twin {
 
   private void handOnUndefinedResults(Fleet newer) {
     for (Deployment run : fleet.programsNotIn(newer)) {
-      long count = newer.hasRemoved(run.id()) ? readings().ofRun(run.id()).undefinedResults() : 0;
+      long count = newer.hasRemoved(run.id()) ? readings().undefinedOfRun(run.id()) : 0;
       if (count > 0) {
         newer
             .withOrigin(run.origin())
@@ -574,6 +574,10 @@ public final class Twin {
     long start = now();
     frontier.remarks().suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
     var inputs = neighbours.inputs(frontier.cuts().current());
+    // What only other shards have moved covers no further row.
+    if (frontier.cuts().areNew()) {
+      upkeep.poll(evaluations.all().size());
+    }
     evaluations.sealed(inputs);
     notary.retry();
     frontier.cuts().took(now() - start);

@@ -116,6 +116,9 @@ public record Coverage(Reach usual, Grouping grouping, List<Reach> places) {
 
   /** Takes each of these programs to its place in the other coverage, if that is further. */
   public Coverage advance(ProgramSet programs, Coverage other) {
+    if (programs.isEmpty()) {
+      return this;
+    }
     int group = other.places.isEmpty() ? grouping.groupOf(programs) : -1;
     if (group >= 0) {
       var moved = new ArrayList<>(places);
