@@ -60,6 +60,14 @@ public interface FileStore {
    */
   MemorySegment map(StoredFile file);
 
+  /** The same folder, for work that may wait. Only there has {@link #letGiveWay} an effect. */
+  default FileStore withLowPriority() {
+    return this;
+  }
+
+  /** Advice on a mapped file: if memory cannot hold them all, the others should stay there. */
+  default void letGiveWay(StoredFile file) {}
+
   Hold hold(Collection<StoredFile> files);
 
   /** Calls back, later, once these files are durable, with those that are missing or cut short. */

@@ -26,9 +26,14 @@ public record TableLimits(int segmentBits, int hotKeyRows) {
     return Math.max(1, segmentRows() / 2);
   }
 
-  /** A run of more keys has no filter on the heap. So the filters take about 25 MiB at most. */
-  public long filteredKeys() {
-    return 32L * bufferRows();
+  /** The buffer of keys is so many times as large in a table that spans so many positions. */
+  public int keyBufferScale(long positions) {
+    return Math.clamp(positions / bufferRows() / 16, 1, 4);
+  }
+
+  /** A smaller run of keys has its directory on the heap. Those take about 30 MiB at most. */
+  public long largeRunBytes() {
+    return 8 * bufferBytes();
   }
 
   /** A file of rows that has reached this size is not merged again. */

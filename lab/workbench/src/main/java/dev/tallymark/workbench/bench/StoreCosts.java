@@ -265,7 +265,7 @@ public final class StoreCosts {
     return arrangements.stream().mapToLong(figure).sum();
   }
 
-  private static long cpuOfAllThreads() {
+  static long cpuOfAllThreads() {
     var threads = ManagementFactory.getThreadMXBean();
     return LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
   }

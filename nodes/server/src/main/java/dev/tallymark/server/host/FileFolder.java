@@ -92,6 +92,7 @@ final class FileFolder {
 
   private void remove(StoredFile file) {
     if (files.remove(file) instanceof MappedFile gone) {
+      all.pressure().remove(gone);
       try {
         all.reaper().execute(gone.retireAs(FileName.unsynced(prefix)));
       } catch (IOException e) {

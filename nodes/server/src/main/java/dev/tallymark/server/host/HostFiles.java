@@ -32,8 +32,10 @@ final class HostFiles implements FileStore {
   private final MappedFiles all;
   private final FileFolder folder;
   private final Executor hostThread;
+  private final boolean hasLowPriority;
 
-  HostFiles(MappedFiles all, String prefix, Executor hostThread) {
+  HostFiles(MappedFiles all, String prefix, Executor hostThread, boolean hasLowPriority) {
+    this.hasLowPriority = hasLowPriority;
     this.all = all;
     this.hostThread = hostThread;
     folder = all.folder(prefix);
@@ -42,7 +44,7 @@ final class HostFiles implements FileStore {
   @Override
   public FileStore folder(String name) {
     Invariant.check(name.matches("[\\w-]+"), "a folder has a plain name");
-    return new HostFiles(all, folder.prefix() + name + ".", hostThread);
+    return new HostFiles(all, folder.prefix() + name + ".", hostThread, hasLowPriority);
   }
 
   @Override
@@ -57,8 +59,22 @@ final class HostFiles implements FileStore {
 
   @Override
   public MemorySegment map(StoredFile file) {
+    return map(file, false);
+  }
+
+  @Override
+  public FileStore withLowPriority() {
+    return new HostFiles(all, folder.prefix(), hostThread, true);
+  }
+
+  @Override
+  public void letGiveWay(StoredFile file) {
+    var _ = map(file, hasLowPriority);
+  }
+
+  private MemorySegment map(StoredFile file, boolean mayGiveWay) {
     try {
-      return folder.get(file).map();
+      return all.map(folder.get(file), mayGiveWay);
     } catch (NoSuchFileException _) {
       throw new DamagedFile(file, "is missing");
     }

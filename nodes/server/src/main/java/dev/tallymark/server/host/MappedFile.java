@@ -56,6 +56,17 @@ final class MappedFile {
     return mapped;
   }
 
+  long bytes() {
+    return name.bytes();
+  }
+
+  /** See {@link CachePressure}. */
+  synchronized void giveWay() {
+    if (arena != null && mapped != null) {
+      ReadAhead.turnOff(mapped);
+    }
+  }
+
   /** Its name is durable only once the directory has been synced too. */
   void sync() throws IOException {
     try (FileChannel channel = open()) {

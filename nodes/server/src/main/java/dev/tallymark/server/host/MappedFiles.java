@@ -2,6 +2,7 @@ package dev.tallymark.server.host;
 
 import dev.tallymark.storage.FileStore;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -28,6 +29,7 @@ public final class MappedFiles implements AutoCloseable {
   private static final String OVERFLOW = "overflow";
 
   private final List<Volume> volumes;
+  private final CachePressure pressure;
   private final Map<String, FileFolder> folders = new TreeMap<>();
 
   /** A thread for each task, so that one lane's large sync never holds up another's small one. */
@@ -56,7 +58,12 @@ public final class MappedFiles implements AutoCloseable {
 
   /** With at most two, a file of half the {@link #room} always fits. */
   MappedFiles(List<Volume> volumes) {
+    this(volumes, new CachePressure(CachePressure::ofThisMachine));
+  }
+
+  MappedFiles(List<Volume> volumes, CachePressure pressure) {
     this.volumes = volumes;
+    this.pressure = pressure;
   }
 
   /** Whether this file of a store is one of them. No backup has those. */
@@ -67,7 +74,7 @@ public final class MappedFiles implements AutoCloseable {
 
   /** The top folder, which calls back on that thread. */
   public FileStore on(Executor hostThread) {
-    return new HostFiles(this, "", hostThread);
+    return new HostFiles(this, "", hostThread, false);
   }
 
   /** A thread that reads a file afterwards gets an exception. */
@@ -86,6 +93,19 @@ public final class MappedFiles implements AutoCloseable {
 
   private synchronized List<FileFolder> all() {
     return List.copyOf(folders.values());
+  }
+
+  MemorySegment map(MappedFile file, boolean mayGiveWay) {
+    MemorySegment contents = file.map();
+    List<MappedFile> givingWay = pressure.add(file, mayGiveWay);
+    if (!givingWay.isEmpty()) {
+      threads.execute(() -> givingWay.forEach(MappedFile::giveWay));
+    }
+    return contents;
+  }
+
+  CachePressure pressure() {
+    return pressure;
   }
 
   List<Volume> volumes() {

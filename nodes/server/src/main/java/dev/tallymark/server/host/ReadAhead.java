@@ -30,7 +30,7 @@ final class ReadAhead {
                       FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT))
                   .invokeExact(mapped, mapped.byteSize(), MADV_RANDOM);
     } catch (Throwable e) {
-      LOG.warn("reading ahead stays on for a scratch file: {}", e.toString());
+      LOG.warn("reading ahead stays on for a file: {}", e.toString());
     }
   }
 }

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -140,6 +142,38 @@ class MappedFilesTest {
     files.delete(ranges.getLast().file());
     read = await(done -> files.read(ranges, done));
     assertThat(read).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onceTheFilesOutgrowMemoryThoseThatMayGiveWayAreReadPageByPage() throws Exception {
+    close();
+    all = new MappedFiles(List.of(new Volume(directory)), new CachePressure(() -> 10_000));
+    files = all.on(Runnable::run).folder("normal-0");
+    StoredFile rows = write(3_000);
+    StoredFile urgentRows = write(3_000);
+    StoredFile deleted = write(9_000);
+    StoredFile keys = write(5_000);
+    var _ = files.map(deleted);
+    files.delete(deleted);
+    files.withLowPriority().letGiveWay(rows);
+    files.letGiveWay(urgentRows);
+    assertThat(isReadAhead(rows)).isTrue();
+
+    var _ = files.map(keys);
+    while (isReadAhead(rows)) {
+      Thread.sleep(1);
+    }
+    assertThat(List.of(isReadAhead(keys), isReadAhead(urgentRows))).containsOnly(true);
+  }
+
+  private boolean isReadAhead(StoredFile file) throws IOException {
+    String start = "%08x-".formatted(files.map(file).address());
+    return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+        .dropWhile(line -> !line.startsWith(start))
+        .filter(line -> line.startsWith("VmFlags:"))
+        .limit(1)
+        .anyMatch(flags -> !flags.contains(" rr"));
   }
 
   private Path pathOf(StoredFile file) {

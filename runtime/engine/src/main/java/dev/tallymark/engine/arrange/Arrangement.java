@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.Manifest;
@@ -63,7 +62,7 @@ public final class Arrangement {
         context,
         kinds ->
             new RowTable(
-                kinds, context.files, context.workers, context.seed, context.limits.table()));
+                kinds, context.files, context.workers, context.keyHash(), context.limits.table()));
   }
 
   private Arrangement(
@@ -73,10 +72,9 @@ public final class Arrangement {
       Function<List<ColumnKind>, RowTable> newTable) {
     this.spec = spec;
     this.context = context;
-    serial = context.nextSerial();
     decoder = new RowDecoder(spec.types(schema), spec.keyIndex());
     table = newTable.apply(decoder.kinds(spec.clockIndex(schema)));
-    Invariant.check(table.seed() == context.seed, "the arrangements of a twin hash keys alike");
+    serial = context.admit(table.keys().hash());
     segments = table.segments();
     var stream = (Relation.Stream) schema.streams().get(spec.stream()).kind();
     expiry = new RowExpiry(table, stream.offsite());
@@ -261,6 +259,11 @@ public final class Arrangement {
     return table.get(position, column);
   }
 
+  /** See {@link Segments#getEach}. */
+  long getEach(int column, long[] positions, int count) {
+    return segments.getEach(column, positions, count);
+  }
+
   /** The UTF-8 of a symbol outside the key. It must not be changed. */
   byte[] text(long position, int column) {
     return segmentAt(position).textOf(get(position, column), rowOf(position), column);
@@ -326,7 +329,7 @@ public final class Arrangement {
 
   Key findKey(byte[] encoded) {
     var probe = new KeyProbe(1);
-    long state = probe.find(table.keys(), firstIdOf(encoded), encoded);
+    long state = probe.find(table.keys(), encoded);
     return new Key(probe.foundId(), KeyIds.lastRow(state), table.isHot(state));
   }
 
@@ -388,6 +391,6 @@ public final class Arrangement {
   }
 
   private long firstIdOf(byte[] key) {
-    return KeyIds.firstOf(table.seed(), key, 0, key.length);
+    return table.keys().hash().firstIdOf(key, 0, key.length);
   }
 }

@@ -1,7 +1,9 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.Workers;
+import dev.tallymark.storage.key.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,9 +11,9 @@ import java.util.List;
 public final class ArrangementContext {
   final FileStore files;
   final Workers workers;
-  final long seed;
   final ArrangementLimits limits;
   final HintRoom hintRoom;
+  private KeyHash keyHash;
   private long serials;
 
   /** Those that further programs may share. It is its own lock. */
@@ -26,7 +28,7 @@ public final class ArrangementContext {
     this.hintRoom = hintRoom;
     this.files = files;
     this.workers = workers;
-    this.seed = seed;
+    keyHash = new KeyHash(seed);
     this.limits = limits;
   }
 
@@ -35,7 +37,16 @@ public final class ArrangementContext {
     this(files, Workers.ALONE, seed, limits, HintRoom.UNLIMITED);
   }
 
-  long nextSerial() {
+  KeyHash keyHash() {
+    return keyHash;
+  }
+
+  /** Returns a new arrangement's number. If the first has an older hash, the others take that. */
+  long admit(KeyHash hash) {
+    if (serials == 0) {
+      keyHash = new KeyHash(keyHash.seed(), hash.isInvertible());
+    }
+    Invariant.check(hash.equals(keyHash), "the arrangements of a twin hash keys alike");
     return serials++;
   }
 }

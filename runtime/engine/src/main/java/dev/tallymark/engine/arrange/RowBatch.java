@@ -163,14 +163,10 @@ public final class RowBatch {
     if (areClocks && recallClocks(searched, some, into)) {
       return;
     }
-    long sum = 0;
     for (int i = 0; i < some.size; i++) {
-      sum += searched.touch(partners[some.slots[i]], column);
+      into[i] = partners[some.slots[i]];
     }
-    prefetched += sum;
-    for (int i = 0; i < some.size; i++) {
-      into[i] = searched.get(partners[some.slots[i]], column);
-    }
+    prefetched += searched.getEach(column, into, some.size);
     for (int i = 0; areClocks && i < some.size; i++) {
       clockedPartners[some.slots[i]] = partners[some.slots[i]];
       partnerClocks[some.slots[i]] = into[i];

@@ -19,10 +19,13 @@ import dev.tallymark.storage.MemoryFiles;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.key.KeyProbe;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -221,6 +224,43 @@ class ArrangementTest {
     assertThat(search(rows, twins.getLast())).containsExactly(second);
   }
 
+  /** The fixture has the first thousand of these rows, as store format 6 wrote them. */
+  @Test
+  void filesOfFormatSixAreSearchedJoinedAndMerged() throws IOException {
+    // The mutants run this from another module, which lacks this one's resources.
+    Path fixture = Path.of("../../runtime/engine/src/test/resources/arrangement-of-format-6.bin");
+    var saved = new In(Files.readAllBytes(fixture));
+    Manifest manifest = Manifest.read(saved);
+    for (StoredFile file : manifest.files()) {
+      try (FileStore.Writer copy = files.create(file.id())) {
+        copy.append(MemorySegment.ofArray(saved.bytes()));
+        assertThat(copy.finish()).isEqualTo(file);
+      }
+    }
+    Arrangement rows = open(manifest);
+    var later = new Arrangement(SCHEMA, SCANS, small);
+    var keys = new ArrayList<>(Collisions.of(key -> later.hashOf(Values.encode(List.of(key)))));
+    LongStream.range(0, 398).forEach(i -> keys.add("p" + i));
+    List<List<Object>> model =
+        LongStream.range(0, 3_000)
+            .mapToObj(at -> List.<Object>of(keys.get((int) at % keys.size()), "d0", at, 1L))
+            .toList();
+    append(later, keys.get(1), "d0", 0L, 1L);
+    long[] joined = {later.get(0, 0)};
+    rows.findLastRows(later, joined, 1, new KeyProbe(1));
+    assertThat(joined).containsExactly(801);
+
+    for (int size = 1_000; size < model.size(); size += 250) {
+      var byKey = model.stream().limit(size).collect(Collectors.groupingBy(List::getFirst));
+      for (String key : keys) {
+        assertThat(search(rows, key)).containsExactlyInAnyOrderElementsOf(byKey.get(key));
+      }
+      rows.append(model.subList(size, size + 250).stream().map(Values::encode).toList());
+      rows = open(rows.flush());
+      while (rows.compactSome()) {}
+    }
+  }
+
   @Test
   void aFileThatIsDamagedWhileItIsMappedNeverGivesAnotherRow() {
     var rows = new Arrangement(SCHEMA, SCANS, small);
@@ -254,7 +294,7 @@ class ArrangementTest {
   void underAnOffsiteLimitAKeyLeavesEveryFileSoonAfterItsRows() {
     var rows = new Arrangement(SCHEMA, VISITS, usual);
     for (long at = 0; at < 100_000; at += 500) {
-      append(rows, "<guest " + at + ">", "d0", at, 1L);
+      append(rows, guest(at), "d0", at, 1L);
       append(rows, "another length", "d0", at, 1L);
       checkGuestsAt(at, rows);
     }
@@ -267,7 +307,7 @@ class ArrangementTest {
     var second = new Out();
     for (long at = 0; at < 48_000; at += 500) {
       first.raw(Values.encode(List.of("another length", "d0", at, 1L)));
-      second.raw(Values.encode(List.of("<guest " + at + ">", "d1", at, 1L)));
+      second.raw(Values.encode(List.of(guest(at), "d1", at, 1L)));
     }
     rows.append(List.of(first.toBytes(), second.toBytes()));
 
@@ -286,6 +326,11 @@ class ArrangementTest {
     assertThat(rows.hasOverdueRows(12_000)).isFalse();
     assertThat(rows.hasOverdueRows(12_001)).isTrue();
     assertThat(rows.hasOverdueRows(40_001)).isFalse();
+  }
+
+  /** A file has the last four bytes of a key only as its hash, so they are not looked for. */
+  private static String guest(long at) {
+    return "<guest " + at + ">....";
   }
 
   private void checkGuestsAt(long now, Arrangement rows) {

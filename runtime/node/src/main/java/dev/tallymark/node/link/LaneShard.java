@@ -36,7 +36,8 @@ public record LaneShard(Lane lane, int shard) {
   }
 
   public FileStore folderIn(FileStore files) {
-    return files.folder(folderName());
+    FileStore folder = files.folder(folderName());
+    return lane == Lane.CRITICAL ? folder : folder.withLowPriority();
   }
 
   public String folderName() {

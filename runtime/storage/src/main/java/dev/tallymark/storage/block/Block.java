@@ -7,12 +7,15 @@ import java.nio.ByteBuffer;
 /**
  * Consecutive lines of a mapped file. Any thread may read it.
  *
+ * @param offset where it begins in the file
  * @param memory little-endian. The compiler fails to inline so many reads of a memory segment.
  * @param salt part of each line's checksum, so that a line of another block does not pass
  * @param header what its writer noted about the lines. It is kept in the file's directory.
  */
 @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
-public record Block(StoredFile file, ByteBuffer memory, long salt, byte[] header) {
+public record Block(StoredFile file, long offset, ByteBuffer memory, long salt, byte[] header) {
+  public static final int MOST_EXTRA_BYTES = 2 * Lines.BYTES;
+
   /** The same block, to be written to another file. Damage is found here, and not passed on. */
   public BlockImage copy() {
     byte[] lines = new byte[memory.limit()];
@@ -26,13 +29,13 @@ public record Block(StoredFile file, ByteBuffer memory, long salt, byte[] header
   /** To be called after the line has been read, and before what was read is used. */
   void check(int line) {
     if (!Lines.isIntact(memory, line, salt)) {
-      throw new DamagedFile(file, "has a line that fails its checksum");
+      throw damage();
     }
   }
 
   /** Copies from the payload of the lines that begin at {@code firstLine}. */
-  void read(int firstLine, int from, int length, byte[] into, int at) {
-    int line = firstLine + from / Lines.PAYLOAD_BYTES * Lines.BYTES;
+  public void read(int firstLine, int from, int length, byte[] into, int at) {
+    int line = lineOf(firstLine, from);
     int skipped = from % Lines.PAYLOAD_BYTES;
     for (int done = 0; done < length; line += Lines.BYTES, skipped = 0) {
       int part = Math.min(length - done, Lines.PAYLOAD_BYTES - skipped);
@@ -40,6 +43,34 @@ public record Block(StoredFile file, ByteBuffer memory, long salt, byte[] header
       check(line);
       done += part;
     }
+  }
+
+  /**
+   * As {@link #read}, but quicker, since it copies whole lines. Returns where the wanted bytes
+   * begin in the array, which must be {@link #MOST_EXTRA_BYTES} longer than they are.
+   */
+  public int readLines(int firstLine, int from, int length, byte[] into) {
+    int line = lineOf(firstLine, from);
+    int skipped = from % Lines.PAYLOAD_BYTES;
+    for (int at = 0; at < skipped + length; at += Lines.PAYLOAD_BYTES, line += Lines.BYTES) {
+      if (!Lines.copy(memory, line, salt, into, at)) {
+        throw damage();
+      }
+    }
+    return skipped;
+  }
+
+  /** Where in the file a byte of the payload of some lines lies. */
+  public long offsetOf(int firstLine, int at) {
+    return offset + lineOf(firstLine, at) + at % Lines.PAYLOAD_BYTES;
+  }
+
+  private static int lineOf(int firstLine, int at) {
+    return firstLine + at / Lines.PAYLOAD_BYTES * Lines.BYTES;
+  }
+
+  private DamagedFile damage() {
+    return new DamagedFile(file, "has a line that fails its checksum");
   }
 
   /** A bulk read costs more than so few loads. */

@@ -13,6 +13,18 @@ public final class BlockBuilder {
     bytes = new byte[expectedBytes];
   }
 
+  /** One that need not grow for two arrays of so many bytes together. */
+  public static BlockBuilder forPayload(int bytes) {
+    return new BlockBuilder((bytes / Lines.PAYLOAD_BYTES + 2) * Lines.BYTES);
+  }
+
+  /** Adds the first bytes of an array, and notes their first line, for {@link Block#read}. */
+  public void addBytes(byte[] source, int length) {
+    int line = addLines(Math.ceilDiv(length, Lines.PAYLOAD_BYTES));
+    header.natural(line);
+    write(line, 0, source, 0, length);
+  }
+
   public Out header() {
     return header;
   }

@@ -28,7 +28,10 @@ public final class BlockFile implements AutoCloseable {
 
   /** Maps the file, and reads only its directory. */
   public static List<Block> open(FileStore folder, StoredFile file) {
-    MemorySegment whole = folder.map(file);
+    return open(file, folder.map(file));
+  }
+
+  public static List<Block> open(StoredFile file, MemorySegment whole) {
     long lastLine = whole.byteSize() - Lines.BYTES;
     In last = read(file, whole.asSlice(lastLine), LAST_LINE_SALT, Lines.PAYLOAD_BYTES);
     if (last.natural() != VERSION) {
@@ -38,14 +41,14 @@ public final class BlockFile implements AutoCloseable {
     var blocks = new ArrayList<Block>();
     for (long offset = 0; directory.hasMore(); offset += blocks.getLast().memory().limit()) {
       MemorySegment lines = whole.asSlice(offset, directory.natural());
-      blocks.add(new Block(file, bufferOf(lines), directory.fixed(), directory.bytes()));
+      blocks.add(new Block(file, offset, bufferOf(lines), directory.fixed(), directory.bytes()));
     }
     return blocks;
   }
 
   private static In read(StoredFile file, MemorySegment lines, long salt, int length) {
     byte[] bytes = new byte[length];
-    new Block(file, bufferOf(lines), salt, new byte[0]).read(0, 0, length, bytes, 0);
+    new Block(file, 0, bufferOf(lines), salt, new byte[0]).read(0, 0, length, bytes, 0);
     return new In(bytes);
   }
 
@@ -74,8 +77,7 @@ public final class BlockFile implements AutoCloseable {
 
   private void append(byte[] bytes, long salt) {
     var block = new BlockBuilder(0);
-    int line = block.addLines(Math.ceilDiv(bytes.length, Lines.PAYLOAD_BYTES));
-    block.write(line, 0, bytes, 0, bytes.length);
+    block.addBytes(bytes, bytes.length);
     BlockImage image = block.finish(salt);
     writer.append(image.lines(), 0, image.length());
   }

@@ -14,11 +14,20 @@ public final class Hashes {
     for (; at + Long.BYTES <= from + length; at += Long.BYTES) {
       hash = fold(hash ^ (long) Lines.ARRAY_WORD.get(text, at), factor);
     }
+    return fold(fold(hash ^ lastBytes(text, at, from + length), factor), GOLDEN_RATIO);
+  }
+
+  /** Fewer than eight bytes as a number, with the last as the lowest. */
+  public static long lastBytes(byte[] text, int from, int to) {
+    if (to >= Long.BYTES) {
+      long mask = (1L << (Byte.SIZE * (to - from))) - 1;
+      return Long.reverseBytes(Spans.word(text, to - Long.BYTES)) & mask;
+    }
     long rest = 0;
-    for (; at < from + length; at++) {
+    for (int at = from; at < to; at++) {
       rest = rest << Byte.SIZE | Byte.toUnsignedLong(text[at]);
     }
-    return fold(fold(hash ^ rest, factor), GOLDEN_RATIO);
+    return rest;
   }
 
   private static long fold(long value, long factor) {

@@ -24,20 +24,37 @@ final class Lines {
   private Lines() {}
 
   static boolean isIntact(ByteBuffer memory, int line, long salt) {
-    long a = mix(mix(salt + line, memory.getLong(line)), memory.getLong(line + 8));
-    long b = mix(mix(~salt, memory.getLong(line + 16)), memory.getLong(line + 24));
-    a = mix(mix(a, memory.getLong(line + 32)), memory.getLong(line + 40));
     long last = memory.getLong(line + LAST_WORD);
+    long a = mix(salt + line, memory.getLong(line), memory.getLong(line + 8));
+    long b = mix(~salt, memory.getLong(line + 16), memory.getLong(line + 24));
+    a = mix(a, memory.getLong(line + 32), memory.getLong(line + 40));
     return withChecksum(a, mix(b, memory.getLong(line + 48)), last) == last;
+  }
+
+  /** The same, while it copies the whole line. */
+  static boolean copy(ByteBuffer memory, int line, long salt, byte[] into, int at) {
+    int shift = at - line;
+    long a = mix(salt + line, move(memory, line, into, shift), move(memory, line + 8, into, shift));
+    long b = mix(~salt, move(memory, line + 16, into, shift), move(memory, line + 24, into, shift));
+    a = mix(a, move(memory, line + 32, into, shift), move(memory, line + 40, into, shift));
+    b = mix(b, move(memory, line + 48, into, shift));
+    long last = move(memory, line + LAST_WORD, into, shift);
+    return withChecksum(a, b, last) == last;
   }
 
   /** Writes the checksum that {@link #isIntact} expects. */
   static void seal(byte[] bytes, int line, long salt) {
-    long a = mix(mix(salt + line, word(bytes, line)), word(bytes, line + 8));
-    long b = mix(mix(~salt, word(bytes, line + 16)), word(bytes, line + 24));
-    a = mix(mix(a, word(bytes, line + 32)), word(bytes, line + 40));
     long last = word(bytes, line + LAST_WORD);
+    long a = mix(salt + line, word(bytes, line), word(bytes, line + 8));
+    long b = mix(~salt, word(bytes, line + 16), word(bytes, line + 24));
+    a = mix(a, word(bytes, line + 32), word(bytes, line + 40));
     ARRAY_WORD.set(bytes, line + LAST_WORD, withChecksum(a, mix(b, word(bytes, line + 48)), last));
+  }
+
+  private static long move(ByteBuffer memory, int from, byte[] into, int shift) {
+    long word = memory.getLong(from);
+    ARRAY_WORD.set(into, from + shift, word);
+    return word;
   }
 
   private static long word(byte[] bytes, int at) {
@@ -47,6 +64,10 @@ final class Lines {
   private static long withChecksum(long a, long b, long last) {
     long payload = last & 0xFFFF_FFFFL;
     return (mix(a, mix(b, payload)) & ~0xFFFF_FFFFL) | payload;
+  }
+
+  private static long mix(long state, long first, long second) {
+    return mix(mix(state, first), second);
   }
 
   private static long mix(long state, long word) {

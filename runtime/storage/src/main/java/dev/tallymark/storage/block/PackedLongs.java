@@ -111,6 +111,37 @@ public final class PackedLongs {
     return bits == 0 ? 0 : memory.get(offsetOf(lineNumberOf(index)));
   }
 
+  /**
+   * Replaces each index by the number at it in an array of its own, unless that is null. Their
+   * lines are first loaded by a short loop, so that many misses overlap. The result means nothing.
+   */
+  public static long getEach(@Nullable PackedLongs[] arrays, long[] indexes) {
+    var memories = new ByteBuffer[arrays.length];
+    int[] lines = new int[arrays.length];
+    int stored = 0;
+    for (int i = 0; i < arrays.length; i++) {
+      if (arrays[i] instanceof PackedLongs array && array.bits > 0) {
+        memories[stored] = array.memory;
+        lines[stored++] = array.offsetOf(array.lineNumberOf((int) indexes[i]));
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < stored; i++) {
+      sum += memories[i].get(lines[i]);
+    }
+    for (int i = 0; i < arrays.length; i++) {
+      if (arrays[i] instanceof PackedLongs array) {
+        indexes[i] = array.get((int) indexes[i]);
+      }
+    }
+    return sum;
+  }
+
+  /** Where in the file a number's line lies, if it has one. */
+  public long fileOffsetOf(int index) {
+    return block.offset() + (bits == 0 ? 0 : offsetOf(lineNumberOf(index)));
+  }
+
   /** The {@link Spans span} from one number up to the next. */
   public long span(int index) {
     int number = lineNumberOf(index);

@@ -70,39 +70,6 @@ public final class PackedTexts {
     block.read(firstLine, startOf(index), length - prefix.length, into, at + prefix.length);
   }
 
-  /** How many bytes some consecutive strings have together. */
-  public int length(int from, int to) {
-    return Math.toIntExact((long) (to - from) * prefix.length + startOf(to) - startOf(from));
-  }
-
-  /** Copies consecutive strings, one after another, and notes their {@link Spans}. */
-  public void read(int from, int to, byte[] into, int at, long[] spans, int firstSpan) {
-    int stored = at + (to - from) * prefix.length;
-    int start = startOf(from);
-    block.read(firstLine, start, startOf(to) - start, into, stored);
-    for (int index = from, next = at; index < to; index++) {
-      int rest = startOf(index + 1) - start;
-      Spans.copy(prefix, 0, into, next, prefix.length);
-      Spans.copy(into, stored, into, next + prefix.length, rest);
-      spans[firstSpan + index - from] = Spans.of(next, prefix.length + rest);
-      next += prefix.length + rest;
-      stored += rest;
-      start += rest;
-    }
-  }
-
-  /** See {@link PackedLongs#touch}. */
-  public long touch(int index) {
-    if (width <= 0) {
-      return starts.touch(index);
-    }
-    return touchLineOf(index * width) + touchLineOf((index + 1) * width - 1);
-  }
-
-  private long touchLineOf(int offset) {
-    return block.memory().getLong(firstLine + offset / Lines.PAYLOAD_BYTES * Lines.BYTES);
-  }
-
   private int startOf(int index) {
     return width == VARIOUS ? (int) starts.get(index) : index * width;
   }

@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** A place in a byte array, as one word: where it starts, and how long it is. */
 public final class Spans {
+  /** So many bytes after a text may be read or overwritten with it, where a method says so. */
+  public static final int SLACK = 2 * Long.BYTES;
+
   private Spans() {}
 
   public static long of(int start, int length) {
@@ -27,13 +30,28 @@ public final class Spans {
     if (length(inA) != length(inB) || last < 0 || last > 2 * Long.BYTES) {
       return Arrays.equals(a, start(inA), end(inA), b, start(inB), end(inB));
     }
-    return wordAt(a, start(inA)) == wordAt(b, start(inB))
-        && wordAt(a, start(inA) + last / 2) == wordAt(b, start(inB) + last / 2)
-        && wordAt(a, start(inA) + last) == wordAt(b, start(inB) + last);
+    return word(a, start(inA)) == word(b, start(inB))
+        && word(a, start(inA) + last / 2) == word(b, start(inB) + last / 2)
+        && word(a, start(inA) + last) == word(b, start(inB) + last);
   }
 
-  private static long wordAt(byte[] bytes, int at) {
+  public static void setWord(byte[] bytes, int at, long word) {
+    Lines.ARRAY_WORD.set(bytes, at, word);
+  }
+
+  /** The eight bytes from this place on, with the first as the lowest. */
+  public static long word(byte[] bytes, int at) {
     return (long) Lines.ARRAY_WORD.get(bytes, at);
+  }
+
+  /** As {@link #copy}, between arrays that both have {@link #SLACK} after the text. */
+  public static void copyWithSlack(byte[] source, int from, byte[] into, int at, int length) {
+    if (length <= SLACK) {
+      setWord(into, at, word(source, from));
+      setWord(into, at + Long.BYTES, word(source, from + Long.BYTES));
+    } else {
+      System.arraycopy(source, from, into, at, length);
+    }
   }
 
   /** As {@link System#arraycopy}, whose call costs several times the copying of a usual key. */
@@ -44,9 +62,9 @@ public final class Spans {
       into[at + length - 1] = last;
     } else if (length >= Long.BYTES && length <= 3 * Long.BYTES) {
       int last = length - Long.BYTES;
-      long a = wordAt(source, from);
-      long b = wordAt(source, from + last / 2);
-      long c = wordAt(source, from + last);
+      long a = word(source, from);
+      long b = word(source, from + last / 2);
+      long c = word(source, from + last);
       Lines.ARRAY_WORD.set(into, at, a);
       Lines.ARRAY_WORD.set(into, at + last / 2, b);
       Lines.ARRAY_WORD.set(into, at + last, c);

@@ -1,24 +1,20 @@
 package dev.tallymark.storage.key;
 
-import dev.tallymark.seal.In;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.TableLimits;
+import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.block.Block;
-import dev.tallymark.storage.block.BlockBuilder;
-import dev.tallymark.storage.block.BlockImage;
-import dev.tallymark.storage.block.PackedLongs;
 import dev.tallymark.storage.run.BlockSource;
 import dev.tallymark.storage.run.Run;
 import dev.tallymark.storage.run.RunFormat;
 import dev.tallymark.storage.run.Runs;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.TreeSet;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * The rows of a table's hot keys, ordered by key, clock and position. Without it every search of
@@ -38,23 +34,26 @@ public final class ClockIndex {
     }
   }
 
-  /** Consecutive entries in a file. There is at least one. */
-  private record EntryBlock(PackedLongs keys, PackedLongs clocks, PackedLongs positions) {
-    Entry get(int index) {
-      return new Entry(keys.get(index), clocks.get(index), positions.get(index));
-    }
-  }
+  /** The next entry of a source. */
+  private record Head(Entry entry, SortedEntries source, long index) {}
 
   private static final Entry BEFORE_ALL = new Entry(KeyIds.NONE, 0, 0);
-  private static final int BUFFERED_ENTRY_BYTES = 72;
+  private static final Entry AFTER_ALL = new Entry(Long.MAX_VALUE, 0, 0);
+  private static final int SAMPLES_A_BLOCK = 2;
 
+  private final Workers workers;
   private final TableLimits limits;
-  private final Runs<EntryBlock> runs;
-  private final TreeSet<Entry> buffer = new TreeSet<>();
-  private long bufferedFrom = Long.MAX_VALUE;
+  private final Runs<EntryRun> runs;
+
+  /** By partition of the keys. Each array is more than twice as long as the next. */
+  private final List<List<EntryArray>> buffers =
+      Stream.<List<EntryArray>>generate(ArrayList::new).limit(KeyIds.PARTITIONS).toList();
+
+  private long bufferedEntries;
   private long tail;
 
-  public ClockIndex(FileStore folder, TableLimits limits) {
+  public ClockIndex(FileStore folder, Workers workers, TableLimits limits) {
+    this.workers = workers;
     this.limits = limits;
     runs = new Runs<>(folder, new EntryRuns());
   }
@@ -64,24 +63,38 @@ public final class ClockIndex {
   }
 
   public long bufferBytes() {
-    return (long) BUFFERED_ENTRY_BYTES * buffer.size();
+    return bufferedEntries * EntryArray.FIELDS * Long.BYTES;
   }
 
-  /** The table's rows reach {@code head}. */
-  public void add(Entry entry, long head) {
-    buffer.add(entry);
-    bufferedFrom = Math.min(bufferedFrom, entry.position);
+  /**
+   * Adds entries, each given as its key, its clock and its position. Several threads may each add
+   * to a partition of their own, and the owner then calls {@link #endAdding}.
+   */
+  public void add(int partition, long[] fields) {
+    List<EntryArray> buffer = buffers.get(partition);
+    EntryArray added = EntryArray.sort(fields);
+    while (!buffer.isEmpty() && buffer.getLast().size() <= 2 * added.size()) {
+      added = EntryArray.merge(List.of(buffer.removeLast(), added));
+    }
+    buffer.add(added);
+  }
+
+  /** So many entries have been added, and the table's rows reach {@code head}. */
+  public void endAdding(long entries, long head) {
+    bufferedEntries += entries;
     if (bufferBytes() >= limits.bufferBytes()) {
       flush(head);
     }
   }
 
   public void flush(long head) {
-    if (!buffer.isEmpty() && head > tail) {
-      runs.add(Math.max(tail, bufferedFrom), head, blocksOf(List.of(buffer.iterator()), tail));
+    List<EntryArray> all = buffers.stream().flatMap(List::stream).toList();
+    if (!all.isEmpty() && head > tail) {
+      long first = all.stream().mapToLong(EntryArray::leastPosition).min().orElseThrow();
+      runs.add(Math.max(tail, first), head, blocksOf(all, tail));
     }
-    buffer.clear();
-    bufferedFrom = Long.MAX_VALUE;
+    buffers.forEach(List::clear);
+    bufferedEntries = 0;
   }
 
   public void dropBelow(long position) {
@@ -91,134 +104,77 @@ public final class ClockIndex {
 
   /** The first entries of a key that follow one, which need not exist, as far as a clock. */
   public List<Entry> after(Entry last, long through, int most) {
-    var sources = new ArrayList<Iterator<Entry>>();
-    sources.add(buffer.tailSet(last, false).iterator());
+    var heads = new PriorityQueue<>(Comparator.comparing(Head::entry));
+    var sources = new ArrayList<SortedEntries>(buffers.get(KeyIds.partitionOf(last.key)));
     for (int i = 0; i < runs.size(); i++) {
-      sources.add(new RunReader(runs.get(i).blocks(), last));
+      sources.add(runs.get(i).contents());
     }
+    sources.forEach(source -> offer(source, source.countThrough(last), heads));
     var found = new ArrayList<Entry>();
-    var merged = new MergedEntries(sources);
     while (found.size() < most
-        && merged.next() instanceof Entry entry
+        && heads.poll() instanceof Head(Entry entry, SortedEntries source, long index)
         && entry.key == last.key
         && entry.clock <= through) {
       if (entry.position >= tail) {
         found.add(entry);
       }
+      offer(source, index + 1, heads);
     }
     return found;
   }
 
-  private BlockSource blocksOf(List<? extends Iterator<Entry>> sources, long firstKept) {
-    var merged = new MergedEntries(sources);
-    return (_, file) -> {
-      var entries = new ArrayList<Entry>();
-      while (entries.size() < limits.blockEntries() && merged.next() instanceof Entry entry) {
-        if (entry.position >= firstKept) {
-          entries.add(entry);
-        }
-      }
-      if (!entries.isEmpty()) {
-        file.accept(pack(entries));
-      }
-      return !entries.isEmpty();
-    };
-  }
-
-  private static BlockImage pack(List<Entry> entries) {
-    int size = entries.size();
-    var block = new BlockBuilder(size * Long.BYTES);
-    PackedLongs.write(block, entries.stream().mapToLong(Entry::key).toArray(), 0, size);
-    PackedLongs.write(block, entries.stream().mapToLong(Entry::clock).toArray(), 0, size);
-    PackedLongs.write(block, entries.stream().mapToLong(Entry::position).toArray(), 0, size);
-    return block.finish();
-  }
-
-  /** The entries of one run that follow a given one. */
-  private static final class RunReader implements Iterator<Entry> {
-    private final List<EntryBlock> blocks;
-    private int block;
-    private int index;
-
-    RunReader(List<EntryBlock> blocks, Entry last) {
-      this.blocks = blocks;
-      block = countThrough(last, blocks.size(), i -> blocks.get(i).get(sizeOf(i) - 1));
-      index = block < blocks.size() ? countThrough(last, sizeOf(block), blocks.get(block)::get) : 0;
-    }
-
-    private static int countThrough(Entry last, int size, IntFunction<Entry> entries) {
-      int low = 0;
-      for (int high = size; low < high; ) {
-        int middle = (low + high) >>> 1;
-        if (entries.apply(middle).compareTo(last) <= 0) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return low;
-    }
-
-    private int sizeOf(int number) {
-      return blocks.get(number).keys.size();
-    }
-
-    @Override
-    public boolean hasNext() {
-      return block < blocks.size();
-    }
-
-    @Override
-    public Entry next() {
-      Entry entry = blocks.get(block).get(index++);
-      if (index == sizeOf(block)) {
-        block++;
-        index = 0;
-      }
-      return entry;
+  private static void offer(SortedEntries source, long index, Queue<Head> heads) {
+    if (index < source.size()) {
+      heads.add(new Head(source.get(index), source, index));
     }
   }
 
-  /** The entries of several ordered sources, in order. */
-  private static final class MergedEntries {
-    private record Head(Entry entry, Iterator<Entry> rest) {}
-
-    private final PriorityQueue<Head> heads =
-        new PriorityQueue<>(Comparator.comparing(Head::entry));
-
-    MergedEntries(List<? extends Iterator<Entry>> sources) {
-      sources.forEach(this::advance);
-    }
-
-    @Nullable Entry next() {
-      if (!(heads.poll() instanceof Head first)) {
-        return null;
-      }
-      advance(first.rest);
-      return first.entry;
-    }
-
-    private void advance(Iterator<Entry> source) {
-      if (source.hasNext()) {
-        heads.add(new Head(source.next(), source));
-      }
-    }
+  private BlockSource blocksOf(List<? extends SortedEntries> sources, long firstKept) {
+    List<Entry> bounds = boundsOfBlocks(sources);
+    return BlockSource.inParallel(
+        workers,
+        bounds.size() - 1,
+        (block, _) -> {
+          List<EntryArray> parts =
+              sources.stream()
+                  .map(
+                      source ->
+                          source.slice(
+                              source.countThrough(bounds.get(block)),
+                              source.countThrough(bounds.get(block + 1))))
+                  .filter(part -> part.size() > 0)
+                  .toList();
+          return EntryRun.pack(EntryArray.merge(parts).withoutRowsBelow(firstKept));
+        });
   }
 
-  private final class EntryRuns implements RunFormat<EntryBlock> {
+  /** A block has the entries that follow one of these, through the next. */
+  private List<Entry> boundsOfBlocks(List<? extends SortedEntries> sources) {
+    int step = Math.ceilDiv(limits.blockEntries(), SAMPLES_A_BLOCK);
+    var samples = new ArrayList<Entry>();
+    for (SortedEntries source : sources) {
+      for (long index = step - 1L; index < source.size() - 1; index += step) {
+        samples.add(source.get(index));
+      }
+    }
+    samples.sort(null);
+    var bounds = new ArrayList<>(List.of(BEFORE_ALL));
+    for (int i = SAMPLES_A_BLOCK - 1; i < samples.size(); i += SAMPLES_A_BLOCK) {
+      bounds.add(samples.get(i));
+    }
+    bounds.add(AFTER_ALL);
+    return bounds;
+  }
+
+  private final class EntryRuns implements RunFormat<EntryRun> {
     @Override
-    public EntryBlock open(Block block) {
-      var header = new In(block.header());
-      return new EntryBlock(
-          new PackedLongs(block, header),
-          new PackedLongs(block, header),
-          new PackedLongs(block, header));
+    public EntryRun open(MemorySegment file, List<Block> blocks) {
+      return new EntryRun(blocks);
     }
 
     @Override
-    public BlockSource merge(List<Run<EntryBlock>> inputs, long firstKept) {
-      return blocksOf(
-          inputs.stream().map(run -> new RunReader(run.blocks(), BEFORE_ALL)).toList(), firstKept);
+    public BlockSource merge(List<Run<EntryRun>> inputs, long firstKept) {
+      return blocksOf(inputs.stream().map(Run::contents).toList(), firstKept);
     }
   }
 }

@@ -4,90 +4,64 @@ import dev.tallymark.storage.block.Spans;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/**
- * The keys of a block that is being merged. Those of each source are added in the order of their
- * ids, newest source first, and are then merged with those that were there.
- */
+/** A list of keys on the heap, each with its id, its state and the span of its stem. */
 final class KeyEntries {
-  long[] ids;
-  long[] states;
-  long[] spans;
-  byte[] texts;
+  long[] ids = {};
+  long[] states = {};
+  long[] spans = {};
+
+  /** It has {@link Spans#SLACK} after the last stem. */
+  byte[] stems = {};
+
   int size;
+  int stemBytes;
 
-  private long[] spareIds;
-  private long[] spareStates;
-  private long[] spareSpans;
-  private int textBytes;
-  private int merged;
-
-  KeyEntries(int expectedKeys, int expectedTextBytes) {
-    ids = new long[expectedKeys];
-    states = new long[expectedKeys];
-    spans = new long[expectedKeys];
-    spareIds = new long[expectedKeys];
-    spareStates = new long[expectedKeys];
-    spareSpans = new long[expectedKeys];
-    texts = new byte[expectedTextBytes];
+  void clear() {
+    size = 0;
+    stemBytes = 0;
   }
 
-  /** Adds keys for the caller to fill in, and returns where their texts go. */
-  int extend(int keys, int bytes) {
-    size += keys;
-    textBytes += bytes;
-    if (size > ids.length) {
-      ids = LongArrays.grow(ids, size);
-      states = LongArrays.grow(states, size);
-      spans = LongArrays.grow(spans, size);
+  /** Makes room for so many more keys, whose stems have so many bytes together. */
+  void reserve(int keys, int bytes) {
+    if (size + keys > ids.length) {
+      ids = LongArrays.grow(ids, size + keys, size);
+      states = LongArrays.grow(states, size + keys, size);
+      spans = LongArrays.grow(spans, size + keys, size);
     }
-    if (textBytes > texts.length) {
-      texts = ByteArrays.grow(texts, textBytes);
+    if (stemBytes + bytes + Spans.SLACK > stems.length) {
+      stems = ByteArrays.grow(stems, stemBytes + bytes + Spans.SLACK, stemBytes);
     }
-    return textBytes - bytes;
   }
 
-  /** Adds a key of a source whose keys are only nearly in order. */
-  void insert(long id, long state, byte[] source, long span) {
-    int textAt = extend(1, Spans.length(span));
-    Spans.copy(source, Spans.start(span), texts, textAt, Spans.length(span));
-    int at = size - 1;
-    for (; at > merged && ids[at - 1] > id; at--) {
-      ids[at] = ids[at - 1];
-      states[at] = states[at - 1];
-      spans[at] = spans[at - 1];
-    }
-    ids[at] = id;
-    states[at] = state;
-    spans[at] = Spans.of(textAt, Spans.length(span));
+  /** Adds a key, and returns where the caller must put its stem. */
+  int add(long id, long state, int stemLength) {
+    reserve(1, stemLength);
+    ids[size] = id;
+    states[size] = state;
+    spans[size++] = Spans.of(stemBytes, stemLength);
+    stemBytes += stemLength;
+    return stemBytes - stemLength;
   }
 
-  /** Keeps the newest entry of each id in the range, if its last row is not below the tail. */
-  void merge(long fromId, long toId, long tail) {
-    long[] keptIds = LongArrays.ensureCapacity(spareIds, size, 0);
-    long[] keptStates = LongArrays.ensureCapacity(spareStates, size, 0);
-    long[] keptSpans = LongArrays.ensureCapacity(spareSpans, size, 0);
-    int kept = 0;
-    for (int newer = 0, older = merged; newer < merged || older < size; ) {
-      long newerId = newer < merged ? ids[newer] : Long.MAX_VALUE;
-      long olderId = older < size ? ids[older] : Long.MAX_VALUE;
-      // Arithmetic in place of branches, which would be mispredicted half of the time.
-      int olderIsLess = (int) ((olderId - newerId) >>> 63);
-      int taken = newer + olderIsLess * (older - newer);
-      newer += 1 - olderIsLess;
-      older += 1 - (int) ((newerId - olderId) >>> 63);
-      if (fromId <= ids[taken] && ids[taken] < toId && KeyIds.lastRow(states[taken]) >= tail) {
-        keptIds[kept] = ids[taken];
-        keptStates[kept] = states[taken];
-        keptSpans[kept++] = spans[taken];
-      }
+  void add(long id, long state, byte[] source, long span) {
+    int at = add(id, state, Spans.length(span));
+    Spans.copy(source, Spans.start(span), stems, at, Spans.length(span));
+  }
+
+  void addAll(KeyEntries others) {
+    reserve(others.size, others.stemBytes);
+    System.arraycopy(others.ids, 0, ids, size, others.size);
+    System.arraycopy(others.states, 0, states, size, others.size);
+    System.arraycopy(others.stems, 0, stems, stemBytes, others.stemBytes);
+    long shift = Spans.of(stemBytes, 0);
+    for (int i = 0; i < others.size; i++) {
+      spans[size + i] = others.spans[i] + shift;
     }
-    spareIds = ids;
-    spareStates = states;
-    spareSpans = spans;
-    ids = keptIds;
-    states = keptStates;
-    spans = keptSpans;
-    size = kept;
-    merged = kept;
+    size += others.size;
+    stemBytes += others.stemBytes;
+  }
+
+  long heapBytes() {
+    return 3L * Long.BYTES * ids.length + stems.length;
   }
 }

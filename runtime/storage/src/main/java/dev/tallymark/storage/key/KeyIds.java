@@ -1,7 +1,5 @@
 package dev.tallymark.storage.key;
 
-import dev.tallymark.storage.block.Hashes;
-
 /**
  * A key's <i>id</i> is 32 bits of its hash, and then a small number that tells it from the other
  * keys with those bits. So an index finds a key by its id or by its text alike. A key keeps its id
@@ -30,11 +28,6 @@ public final class KeyIds {
   public static final int PARTITIONS = 1 << PARTITION_BITS;
 
   private KeyIds() {}
-
-  /** The least id that a key with this text can have. */
-  public static long firstOf(long seed, byte[] text, int from, int length) {
-    return Hashes.of(seed, text, from, length) >>> Integer.SIZE << ORDINAL_BITS;
-  }
 
   /** The least id that this key can have, in any table with the same seed. */
   public static long firstOf(long id) {

@@ -9,6 +9,7 @@ import dev.tallymark.storage.run.BlockSource;
 import dev.tallymark.storage.run.Run;
 import dev.tallymark.storage.run.RunFormat;
 import dev.tallymark.storage.run.Runs;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,9 +22,25 @@ import java.util.stream.Stream;
 public final class KeyIndex {
   private static final int BYTES_PER_BLOCK_ENTRY = 64;
 
+  /** While buffers fill between saves, four small runs become one, so keys are seldom copied. */
+  private static final double SMALL_MERGE_RATIO = 2.5;
+
+  /** A search pays more for each large run, so two of those become one. */
+  private static final double LARGE_MERGE_RATIO = 0.9;
+
+  /** Otherwise there is time to keep the runs few, and with them the old entries of each key. */
+  private static final double CALM_MERGE_RATIO = 0.5;
+
+  /** Adds to a packer at least the keys from one id up to another. */
+  @FunctionalInterface
+  private interface KeySource {
+    void copyRange(long from, long to, KeyPacker into);
+  }
+
+  private final KeyHash hash;
   private final Workers workers;
   private final TableLimits limits;
-  private final Runs<KeyBlock> runs;
+  private final Runs<KeyRun> runs;
   private final KeyBuffer[] buffers = new KeyBuffer[KeyIds.PARTITIONS];
 
   /** The buffers have the keys of the rows from this position on. */
@@ -34,11 +51,19 @@ public final class KeyIndex {
 
   private long tail;
 
-  public KeyIndex(FileStore folder, Workers workers, TableLimits limits) {
+  private boolean hasFilledSinceSave;
+  private boolean isBusy;
+
+  public KeyIndex(FileStore folder, Workers workers, KeyHash hash, TableLimits limits) {
+    this.hash = hash;
     this.workers = workers;
     this.limits = limits;
     runs = new Runs<>(folder, new KeyRuns());
     clearBuffers(0);
+  }
+
+  public KeyHash hash() {
+    return hash;
   }
 
   public Runs<?> runs() {
@@ -55,30 +80,44 @@ public final class KeyIndex {
 
   /** Whether the buffers should be written, now that rows of so many bytes reach this position. */
   public boolean isFull(long head, long newBytes) {
+    int scale = limits.keyBufferScale(head - tail);
     mostText += newBytes;
-    if (mostText >= limits.bufferBytes()) {
+    if (mostText >= scale * limits.bufferBytes()) {
       mostText = bufferedText();
     }
-    return head - bufferedFrom >= limits.bufferRows() || mostText >= limits.bufferBytes();
+    return head - bufferedFrom >= (long) scale * limits.bufferRows()
+        || mostText >= scale * limits.bufferBytes();
   }
 
-  /** Writes the buffers as a run. */
+  /** Writes the buffers as a run, since the table is being saved. */
   public void flush(long head) {
-    long keys = Stream.of(buffers).mapToLong(KeyBuffer::size).sum();
+    isBusy = hasFilledSinceSave;
+    hasFilledSinceSave = false;
+    writeBuffers(head);
+  }
+
+  /** The same since they are full, so that as many keys are likely to follow. */
+  public void flushFull(long head) {
+    isBusy = true;
+    hasFilledSinceSave = true;
+    KeyBuffer[] full = buffers.clone();
+    writeBuffers(head);
+    Arrays.setAll(buffers, i -> full[i].successor());
+  }
+
+  private void writeBuffers(long head) {
+    long keys = Stream.of(buffers).mapToLong(buffer -> buffer.keys.size).sum();
     if (keys > 0) {
-      runs.add(
-          Math.max(bufferedFrom, tail),
-          head,
-          blocksOf(List.of(List.of(buffers)), keys, bufferedText(), tail));
+      int blocks = Math.min(KeyIds.PARTITIONS, blocksFor(keys, bufferedText()));
+      runs.add(Math.max(bufferedFrom, tail), head, pack(this::copyBuffers, blocks, tail));
     }
     clearBuffers(head);
   }
 
-  /** The same, when as many keys are likely to follow. */
-  public void flushFull(long head) {
-    KeyBuffer[] full = buffers.clone();
-    flush(head);
-    Arrays.setAll(buffers, i -> full[i].successor());
+  private void copyBuffers(long from, long to, KeyPacker into) {
+    for (int i = KeyIds.partitionOf(from); i < KeyIds.partitionOf(to); i++) {
+      into.add(buffers[i].keys);
+    }
   }
 
   /** Opens the runs that were written when the rows reached this position. */
@@ -108,27 +147,24 @@ public final class KeyIndex {
     return buffers[KeyIds.partitionOf(id)];
   }
 
-  void makeRoom(NewKeys keys) {
-    for (int partition = 0; partition < buffers.length; partition++) {
-      if (keys.countIn(partition) > 0) {
-        buffers[partition].makeRoom(keys.countIn(partition));
-      }
-    }
-  }
-
   int runCount() {
     return runs.size();
   }
 
-  /** They divide the ids evenly, and their number is a power of two. */
-  List<KeyBlock> blocksOfRun(int index) {
-    return runs.get(index).blocks();
+  /** The oldest is the first. */
+  KeyRun run(int index) {
+    return runs.get(index).contents();
+  }
+
+  /** Whether a run of this size has its directory on the heap. */
+  private boolean isSmall(long runBytes) {
+    return runBytes < limits.largeRunBytes();
   }
 
   private long bufferedText() {
     long bytes = 0;
     for (KeyBuffer buffer : buffers) {
-      bytes += buffer.textBytes();
+      bytes += buffer.keys.stemBytes;
     }
     return bytes;
   }
@@ -138,50 +174,46 @@ public final class KeyIndex {
     bufferedFrom = head;
   }
 
-  /** Merges sources, oldest first, which have about so many keys and bytes together. */
-  private BlockSource blocksOf(
-      List<? extends List<? extends KeyTable>> sources, long keys, long bytes, long firstKept) {
+  private int blocksFor(long keys, long bytes) {
     long weight = Math.max(keys, bytes / BYTES_PER_BLOCK_ENTRY);
-    int blocks = (int) Long.highestOneBit(Math.max(1, weight / limits.blockEntries()));
+    return (int) Long.highestOneBit(Math.max(1, weight / limits.blockEntries()));
+  }
+
+  private BlockSource pack(KeySource source, int blocks, long firstKept) {
     int rangeBits = KeyIds.BITS - Integer.numberOfTrailingZeros(blocks);
+    List<KeyPacker> packers = Stream.generate(KeyPacker::new).limit(workers.count()).toList();
     return BlockSource.inParallel(
         workers,
         blocks,
-        block -> {
+        (block, worker) -> {
           long from = (long) block << rangeBits;
-          long to = from + (1L << rangeBits);
-          var entries =
-              new KeyEntries((int) (keys * 9 / 8 / blocks), (int) (bytes * 9 / 8 / blocks));
-          for (List<? extends KeyTable> source : sources.reversed()) {
-            copyRange(source, from, to, entries);
-            entries.merge(from, to, firstKept);
-          }
-          return KeyBlock.pack(entries, from, rangeBits, keys <= limits.filteredKeys());
+          source.copyRange(from, from + (1L << rangeBits), packers.get(worker));
+          return packers.get(worker).pack(from, rangeBits, firstKept);
         });
   }
 
-  private static void copyRange(
-      List<? extends KeyTable> source, long from, long to, KeyEntries into) {
-    long width = (1L << KeyIds.BITS) / source.size();
-    for (long id = from; id < to; id += width) {
-      source.get((int) (id / width)).copyRange(id, Math.min(to, id + width), into);
-    }
-  }
-
-  private final class KeyRuns implements RunFormat<KeyBlock> {
+  private final class KeyRuns implements RunFormat<KeyRun> {
     @Override
-    public KeyBlock open(Block block) {
-      return new KeyBlock(block);
+    public KeyRun open(MemorySegment file, List<Block> blocks) {
+      return new KeyRun(file, blocks, isSmall(file.byteSize()));
     }
 
     @Override
-    public BlockSource merge(List<Run<KeyBlock>> inputs, long firstKept) {
-      List<List<KeyBlock>> sources = inputs.stream().map(Run::blocks).toList();
-      return blocksOf(
-          sources,
-          sources.stream().flatMap(List::stream).mapToLong(KeyBlock::size).sum(),
-          inputs.stream().mapToLong(run -> run.file().bytes()).sum(),
+    public BlockSource merge(List<Run<KeyRun>> inputs, long firstKept) {
+      long keys = inputs.stream().mapToLong(run -> run.contents().size()).sum();
+      long bytes = inputs.stream().mapToLong(run -> run.file().bytes()).sum();
+      return pack(
+          (from, to, into) -> inputs.forEach(run -> run.contents().copyRange(from, to, into)),
+          blocksFor(keys, bytes),
           firstKept);
+    }
+
+    @Override
+    public double mergeRatio(long bytes) {
+      if (!isBusy) {
+        return CALM_MERGE_RATIO;
+      }
+      return isSmall(bytes) ? SMALL_MERGE_RATIO : LARGE_MERGE_RATIO;
     }
   }
 }

@@ -41,6 +41,10 @@ final class ColumnDictionary {
     return words.size();
   }
 
+  PackedLongs words() {
+    return words;
+  }
+
   long word(int code) {
     return words.get(code);
   }

@@ -5,6 +5,7 @@ import dev.tallymark.storage.block.Hashes;
 import dev.tallymark.storage.block.PackedLongs;
 import dev.tallymark.storage.block.PackedTexts;
 import dev.tallymark.storage.block.Spans;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,11 +26,21 @@ final class DictionaryBuilder {
   /** With fewer values, most groups of rows have each of them. */
   private static final int FEWEST_INDEXED_VALUES = 9;
 
+  /** If so many rows in a row all differ, the others are not looked at. */
+  private static final int SAMPLED_ROWS = 1_024;
+
+  private static final int FIRST_SLOTS = 256;
+  private static final int LEAST_SLOTS_PER_WORD = 4;
+
   private final long seed;
+
+  /** A secret, so that nobody can choose words that collide. */
+  private final long factor;
+
   private final LongArrayList words = new LongArrayList();
 
-  /** By a word times a secret, so that nobody can choose words that collide. */
-  private final Long2IntOpenHashMap codesOfWords = new Long2IntOpenHashMap();
+  /** A sparse hash table of the words that are no hashes. A slot has a code plus one, or zero. */
+  private int[] slots = new int[FIRST_SLOTS];
 
   /** By the hash of a text, or by the next free number if another text has that. */
   private final Long2IntOpenHashMap codesOfTexts = new Long2IntOpenHashMap();
@@ -44,7 +55,7 @@ final class DictionaryBuilder {
 
   DictionaryBuilder(long seed) {
     this.seed = seed;
-    codesOfWords.defaultReturnValue(-1);
+    factor = HashCommon.murmurHash3(~seed) | 1;
     codesOfTexts.defaultReturnValue(-1);
   }
 
@@ -53,24 +64,59 @@ final class DictionaryBuilder {
     if (kind == ColumnKind.CLOCK || kind == ColumnKind.LINK) {
       return false;
     }
-    codes = new long[rows.size() - first];
-    isKey = kind == ColumnKind.KEY;
-    int rowsPerValue = isKey ? ROWS_PER_LISTED_KEY : ROWS_PER_LISTED_NUMBER;
-    int most = kind == ColumnKind.SYMBOL ? codes.length : codes.length / rowsPerValue;
+    int size = rows.size() - first;
     long[] all = rows.words(column);
-    for (int i = 0; i < codes.length && words.size() <= most; i++) {
-      long word = all[first + i];
-      codes[i] =
-          kind == ColumnKind.SYMBOL && Symbols.isHash(word)
-              ? codeOf(word, rows.text(first + i, column))
-              : codeOf(word);
+    if (kind == ColumnKind.SYMBOL) {
+      codes = new long[size];
+      for (int i = 0; i < size; i++) {
+        long word = all[first + i];
+        codes[i] = Symbols.isHash(word) ? codeOf(word, rows.text(first + i, column)) : codeOf(word);
+      }
+      return true;
+    }
+    isKey = kind == ColumnKind.KEY;
+    int most = size / (isKey ? ROWS_PER_LISTED_KEY : ROWS_PER_LISTED_NUMBER);
+    for (int i = 0; i < Math.min(size, SAMPLED_ROWS) && words.size() <= most; i++) {
+      var _ = codeOf(all[first + i]);
+    }
+    if (words.size() == SAMPLED_ROWS || words.size() > most) {
+      return false;
+    }
+    codes = new long[size];
+    for (int i = 0; i < size && words.size() <= most; i++) {
+      codes[i] = codeOf(all[first + i]);
     }
     return words.size() <= most;
   }
 
   private int codeOf(long word) {
-    int known = codesOfWords.putIfAbsent(word * (seed | 1), words.size());
-    return known >= 0 ? known : add(word, 0);
+    int at = slotOf(word);
+    return slots[at] != 0 ? slots[at] - 1 : addAt(at, word);
+  }
+
+  /** The slot that has the word, or else the one that is free for it. */
+  private int slotOf(long word) {
+    long[] known = words.elements();
+    int at = (int) HashCommon.mix(word * factor) & (slots.length - 1);
+    while (slots[at] != 0 && known[slots[at] - 1] != word) {
+      at = (at + 1) & (slots.length - 1);
+    }
+    return at;
+  }
+
+  private int addAt(int slot, long word) {
+    int code = add(word, 0);
+    slots[slot] = code + 1;
+    if (words.size() * LEAST_SLOTS_PER_WORD > slots.length) {
+      int[] old = slots;
+      slots = new int[4 * old.length];
+      for (int taken : old) {
+        if (taken != 0) {
+          slots[slotOf(words.getLong(taken - 1))] = taken;
+        }
+      }
+    }
+    return code;
   }
 
   private int codeOf(long word, byte[] text) {

@@ -59,6 +59,15 @@ final class PackedSegment implements Segment {
     return block.finish();
   }
 
+  /** By row, its word, or its code if the column has a {@link #dictionaryOf dictionary}. */
+  PackedLongs stored(int column) {
+    return columns[column];
+  }
+
+  @Nullable PackedLongs dictionaryOf(int column) {
+    return dictionaries[column] instanceof ColumnDictionary listed ? listed.words() : null;
+  }
+
   BlockImage copy() {
     return block.copy();
   }

@@ -10,10 +10,12 @@ import dev.tallymark.storage.TableLimits;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.block.Block;
 import dev.tallymark.storage.block.BlockFile;
+import dev.tallymark.storage.block.PackedLongs;
 import dev.tallymark.storage.run.BlockSource;
 import dev.tallymark.storage.run.Run;
 import dev.tallymark.storage.run.RunFormat;
 import dev.tallymark.storage.run.Runs;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,7 +35,7 @@ public final class Segments {
   private final long seed;
   private final TableLimits limits;
   private final int segmentBits;
-  private final Runs<PackedSegment> runs;
+  private final Runs<List<PackedSegment>> runs;
 
   /** The newest segments. Only the last can be open. */
   private final List<BufferedSegment> buffer = new ArrayList<>();
@@ -77,6 +79,30 @@ public final class Segments {
 
   public Segment at(long position) {
     return requireNonNull(ring[slotOf(position)]);
+  }
+
+  /**
+   * Replaces the positions of scattered rows by their words in a column. The result means nothing,
+   * but must be kept, or the compiler drops the loads that run ahead.
+   */
+  public long getEach(int column, long[] positions, int count) {
+    @Nullable PackedLongs[] stored = new PackedLongs[count];
+    @Nullable PackedLongs[] dictionaries = null;
+    for (int i = 0; i < count; i++) {
+      Segment segment = at(positions[i]);
+      positions[i] = rowOf(positions[i]);
+      if (!(segment instanceof PackedSegment packed)) {
+        positions[i] = segment.get((int) positions[i], column);
+        continue;
+      }
+      stored[i] = packed.stored(column);
+      if (packed.dictionaryOf(column) instanceof PackedLongs words) {
+        dictionaries = dictionaries == null ? new PackedLongs[count] : dictionaries;
+        dictionaries[i] = words;
+      }
+    }
+    long sum = PackedLongs.getEach(stored, positions);
+    return dictionaries == null ? sum : sum + PackedLongs.getEach(dictionaries, positions);
   }
 
   /** The place of a position within its segment. */
@@ -174,7 +200,7 @@ public final class Segments {
           ended.getFirst().start(),
           endOf(ended.getLast().start()),
           BlockSource.inParallel(
-              workers, ended.size(), i -> PackedSegment.pack(ended.get(i), 0, kinds, seed)));
+              workers, ended.size(), (i, _) -> PackedSegment.pack(ended.get(i), 0, kinds, seed)));
       ended.clear();
     }
   }
@@ -255,24 +281,24 @@ public final class Segments {
   }
 
   /** Small files of rows are merged by copying their blocks as they are. */
-  private final class RowRuns implements RunFormat<PackedSegment> {
+  private final class RowRuns implements RunFormat<List<PackedSegment>> {
     @Override
-    public PackedSegment open(Block block) {
-      return new PackedSegment(block);
+    public List<PackedSegment> open(MemorySegment file, List<Block> blocks) {
+      return blocks.stream().map(PackedSegment::new).toList();
     }
 
     @Override
-    public BlockSource merge(List<Run<PackedSegment>> inputs, long firstKept) {
+    public BlockSource merge(List<Run<List<PackedSegment>>> inputs, long firstKept) {
       List<PackedSegment> kept =
           inputs.stream()
-              .flatMap(run -> run.blocks().stream())
+              .flatMap(run -> run.contents().stream())
               .filter(segment -> segment.start() >= firstKept)
               .toList();
-      return BlockSource.inParallel(workers, kept.size(), i -> kept.get(i).copy());
+      return BlockSource.inParallel(workers, kept.size(), (i, _) -> kept.get(i).copy());
     }
 
     @Override
-    public int mergeRatio() {
+    public double mergeRatio(long bytes) {
       return 3;
     }
 
@@ -282,8 +308,9 @@ public final class Segments {
     }
 
     @Override
-    public void installed(Run<PackedSegment> run) {
-      for (PackedSegment segment : run.blocks()) {
+    public void installed(Run<List<PackedSegment>> run) {
+      folder.letGiveWay(run.file()); // Every append needs the keys, but none needs old rows.
+      for (PackedSegment segment : run.contents()) {
         if (segment.start() >= tail) {
           ring[slotOf(segment.start())] = segment;
         }

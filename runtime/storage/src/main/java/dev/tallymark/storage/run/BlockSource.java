@@ -4,10 +4,15 @@ import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.block.BlockImage;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /** Makes the blocks of a file, a few at a time. */
 public interface BlockSource {
+  @FunctionalInterface
+  interface Maker {
+    /** See {@link Workers.Task} for the worker. */
+    BlockImage make(int block, int worker);
+  }
+
   /**
    * Makes up to so many blocks on each worker, and hands over some, in order and perhaps on a
    * worker. False once it has handed over all.
@@ -15,7 +20,7 @@ public interface BlockSource {
   boolean step(int each, Consumer<BlockImage> file);
 
   /** One worker hands over the blocks of the last step, while the others begin the next. */
-  static BlockSource inParallel(Workers workers, int blocks, IntFunction<BlockImage> maker) {
+  static BlockSource inParallel(Workers workers, int blocks, Maker maker) {
     return new BlockSource() {
       private List<BlockImage> ready = List.of();
       private int made;
@@ -28,11 +33,11 @@ public interface BlockSource {
         var images = new BlockImage[left <= most ? left : Math.max(1, most - writers)];
         workers.run(
             writers + images.length,
-            (task, _) -> {
+            (task, worker) -> {
               if (task < writers) {
                 ready.forEach(file);
               } else {
-                images[task - writers] = maker.apply(made + task - writers);
+                images[task - writers] = maker.make(made + task - writers, worker);
               }
             });
         made += images.length;

@@ -5,6 +5,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.block.BlockFile;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  *
  * <p>It deletes no finished file. It only ceases to list it.
  */
-public final class Runs<B> {
+public final class Runs<C> {
   /** A new run does so many times its bytes of the merging that nobody has found time for. */
   private static final int MERGED_PER_ADDED_BYTE = 16;
 
@@ -29,21 +30,21 @@ public final class Runs<B> {
   /** A larger merge may take only a quarter of the disk's room, since several can be under way. */
   private static final long SMALL_MERGE_BYTES = 256 << 20;
 
-  private record Merge<B>(
-      List<Run<B>> inputs, long start, long end, BlockSource source, BlockFile output) {}
+  private record Merge<C>(
+      List<Run<C>> inputs, long start, long end, BlockSource source, BlockFile output) {}
 
   private final FileStore folder;
-  private final RunFormat<B> format;
-  private final List<Run<B>> runs = new ArrayList<>();
+  private final RunFormat<C> format;
+  private final List<Run<C>> runs = new ArrayList<>();
 
   /** In the order of their inputs. The last is the smallest, and is worked on first. */
-  private final Deque<Merge<B>> merges = new ArrayDeque<>();
+  private final Deque<Merge<C>> merges = new ArrayDeque<>();
 
   private long bytes;
   private long tail;
   private long purgedBelow;
 
-  public Runs(FileStore folder, RunFormat<B> format) {
+  public Runs(FileStore folder, RunFormat<C> format) {
     this.folder = folder;
     this.format = format;
   }
@@ -53,7 +54,7 @@ public final class Runs<B> {
   }
 
   /** The oldest is the first. */
-  public Run<B> get(int index) {
+  public Run<C> get(int index) {
     return runs.get(index);
   }
 
@@ -124,7 +125,7 @@ public final class Runs<B> {
 
   /** Returns how many bytes it wrote. */
   private long step(int blocksEach) {
-    Merge<B> merge = merges.getLast();
+    Merge<C> merge = merges.getLast();
     long before = merge.output.bytes();
     boolean hasMore = merge.source.step(blocksEach, merge.output::add);
     long written = merge.output.bytes() - before;
@@ -139,8 +140,8 @@ public final class Runs<B> {
   }
 
   private void install(int index, long start, long end, StoredFile file) {
-    List<B> blocks = BlockFile.open(folder, file).stream().map(format::open).toList();
-    runs.add(index, new Run<>(file, start, end, blocks));
+    MemorySegment mapped = folder.map(file);
+    runs.add(index, new Run<>(file, start, end, format.open(mapped, BlockFile.open(file, mapped))));
     bytes += file.bytes();
     format.installed(runs.get(index));
   }
@@ -158,42 +159,42 @@ public final class Runs<B> {
     for (int i = runs.size() - 2; i >= firstFree && !isSettled(runs.get(i)); i--) {
       newerBytes += runs.get(i + 1).file().bytes();
       long own = runs.get(i).file().bytes();
-      first = newerBytes >= format.mergeRatio() * own && newerBytes + own <= most ? i : first;
+      first = newerBytes >= format.mergeRatio(own) * own && newerBytes + own <= most ? i : first;
     }
     if (first < runs.size()) {
       var _ = begin(runs.subList(first, runs.size()));
     }
   }
 
-  private boolean needsRewriting(Run<B> run) {
+  private boolean needsRewriting(Run<C> run) {
     return run.start() < purgedBelow || (tail - run.start() > run.end() - tail && !isSettled(run));
   }
 
-  private boolean isSettled(Run<B> run) {
+  private boolean isSettled(Run<C> run) {
     return run.file().bytes() >= format.settledBytes();
   }
 
   /** Says whether the disk has room for it. */
-  private boolean begin(List<Run<B>> some) {
+  private boolean begin(List<Run<C>> some) {
     if (folder.room() / 2 < bytesOf(some)) {
       return false;
     }
-    List<Run<B>> inputs = List.copyOf(some);
+    List<Run<C>> inputs = List.copyOf(some);
     long start = Math.max(tail, inputs.stream().mapToLong(Run::start).min().orElseThrow());
     BlockSource source = format.merge(inputs, tail);
     merges.add(new Merge<>(inputs, start, inputs.getLast().end(), source, new BlockFile(folder)));
     return true;
   }
 
-  private long bytesOf(List<Run<B>> some) {
+  private long bytesOf(List<Run<C>> some) {
     return some.stream().mapToLong(run -> run.file().bytes()).sum();
   }
 
-  private boolean isMerging(Run<B> oldest) {
+  private boolean isMerging(Run<C> oldest) {
     return !merges.isEmpty() && merges.getFirst().inputs.getFirst().file().equals(oldest.file());
   }
 
-  private int indexOf(Run<B> run) {
+  private int indexOf(Run<C> run) {
     int index = runs.size() - 1;
     while (!runs.get(index).file().equals(run.file())) {
       index--;

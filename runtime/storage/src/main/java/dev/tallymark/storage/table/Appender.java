@@ -4,16 +4,17 @@ import dev.tallymark.storage.TableLimits;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.key.KeyIds;
 import dev.tallymark.storage.key.KeyProbe;
-import dev.tallymark.storage.key.NewKeys;
 import dev.tallymark.storage.key.PieceKeys;
 import dev.tallymark.storage.row.BufferedSegment;
 import dev.tallymark.storage.row.Segments;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * by piece, indexing by partition of the keys, and filling the columns by piece.
  */
 final class Appender {
-  private static final int PROBED_KEYS = 128;
+  private static final int PROBED_KEYS = 256;
 
   /** Every partition visits every piece, so smaller ones are joined. */
-  private static final int PIECE_BYTES = 48 << 10;
+  private static final int PIECE_BYTES = 128 << 10;
 
   /** Less than any row takes. It only guesses whether some bytes are worth several cores. */
   private static final int LEAST_ROW_BYTES = 16;
@@ -47,15 +48,13 @@ final class Appender {
   private final RowTable table;
   private final Segments segments;
   private final Workers workers;
-  private final long seed;
   private final TableLimits limits;
   private final @Nullable KeyProbe[] probes;
 
-  Appender(RowTable table, Segments segments, Workers workers, long seed, TableLimits limits) {
+  Appender(RowTable table, Segments segments, Workers workers, TableLimits limits) {
     this.table = table;
     this.segments = segments;
     this.workers = workers;
-    this.seed = seed;
     this.limits = limits;
     probes = new KeyProbe[workers.count()];
   }
@@ -63,7 +62,8 @@ final class Appender {
   /** Returns the least and the greatest of their clocks. If decoding fails, nothing is appended. */
   LongSummaryStatistics append(
       List<byte[]> encoded, long bytes, Function<byte[], NewRows> decoder) {
-    Workers cores = bytes / LEAST_ROW_BYTES < limits.parallelRows() ? Workers.ALONE : workers;
+    boolean areFew = bytes / LEAST_ROW_BYTES < limits.parallelRows();
+    Workers cores = areFew ? Workers.ALONE : workers;
     List<List<byte[]>> groups = groupsOf(encoded, Math.min(PIECE_BYTES, bytes / cores.count()));
     var pieces = new Piece[groups.size()];
     cores.run(pieces.length, (i, _) -> pieces[i] = pieceOf(decoder.apply(joined(groups.get(i)))));
@@ -73,11 +73,15 @@ final class Appender {
       clocks.combine(piece.clocks);
     }
     segments.extend((int) clocks.getCount());
-    int step = cores.count() == 1 ? KeyIds.PARTITIONS : 1;
+    // Even one core takes a partition at a time, since its part of the index fits the caches
+    // better.
+    int step = areFew ? KeyIds.PARTITIONS : 1;
     cores.run(KeyIds.PARTITIONS / step, (i, worker) -> index(pieces, i, i + step, worker));
     cores.run(pieces.length, (i, _) -> fill(pieces[i]));
-    for (Piece piece : pieces) {
-      indexHotRows(piece);
+    if (Stream.of(pieces).anyMatch(piece -> piece.hasHotKeys)) {
+      long[] added = new long[KeyIds.PARTITIONS];
+      cores.run(added.length, (i, _) -> added[i] = indexHotRows(pieces, i));
+      table.hotRows().endAdding(LongStream.of(added).sum(), segments.head());
     }
     return clocks;
   }
@@ -107,7 +111,7 @@ final class Appender {
   private Piece pieceOf(NewRows rows) {
     return new Piece(
         rows,
-        new PieceKeys(seed, rows.source, rows.words[table.keyColumn()], rows.size),
+        new PieceKeys(table.keys().hash(), rows.source, rows.words[table.keyColumn()], rows.size),
         rows.words(table.clockColumn()).summaryStatistics());
   }
 
@@ -117,14 +121,9 @@ final class Appender {
       probe = new KeyProbe(PROBED_KEYS);
       probes[worker] = probe;
     }
-    var keys =
-        new NewKeys(
-            Arrays.stream(pieces).map(piece -> piece.keys).toList(),
-            pieces[0].firstPosition,
-            firstPartition,
-            endPartition);
-    probe.add(table.keys(), keys);
-    keys.report();
+    for (Piece piece : pieces) {
+      probe.add(table.keys(), piece.keys, piece.firstPosition, firstPartition, endPartition);
+    }
   }
 
   private void fill(Piece piece) {
@@ -155,18 +154,25 @@ final class Appender {
     }
   }
 
-  /** A key that turns hot brings all its earlier rows with it. */
-  private void indexHotRows(Piece piece) {
-    for (int i = 0; piece.hasHotKeys && i < piece.keys.size(); i++) {
-      long position = piece.firstPosition + piece.keys.row(i);
-      int earlierRows = KeyIds.count(piece.keys.earlierState(i));
-      if (earlierRows == limits.hotKeyRows()) {
-        table.indexByClock(piece.keys.id(i), position);
-      } else if (earlierRows + 1 == limits.hotKeyRows()) {
-        for (; position >= segments.tail(); position = table.previous(position)) {
-          table.indexByClock(piece.keys.id(i), position);
+  /** A key that turns hot brings all its earlier rows with it. Returns the number of rows. */
+  private int indexHotRows(Piece[] pieces, int partition) {
+    var fields = new LongArrayList();
+    int count = 0;
+    for (Piece piece : pieces) {
+      for (int i = piece.keys.startOf(partition); i < piece.keys.startOf(partition + 1); i++) {
+        long position = piece.firstPosition + piece.keys.row(i);
+        int earlierRows = KeyIds.count(piece.keys.earlierState(i));
+        for (; earlierRows + 1 >= limits.hotKeyRows() && position >= segments.tail(); count++) {
+          fields.add(piece.keys.id(i));
+          fields.add(table.get(position, table.clockColumn()));
+          fields.add(position);
+          position = earlierRows == limits.hotKeyRows() ? KeyIds.NONE : table.previous(position);
         }
       }
     }
+    if (count > 0) {
+      table.hotRows().add(partition, fields.toLongArray());
+    }
+    return count;
   }
 }

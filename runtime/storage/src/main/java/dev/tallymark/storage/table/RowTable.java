@@ -9,6 +9,7 @@ import dev.tallymark.storage.StoredFile;
 import dev.tallymark.storage.TableLimits;
 import dev.tallymark.storage.Workers;
 import dev.tallymark.storage.key.ClockIndex;
+import dev.tallymark.storage.key.KeyHash;
 import dev.tallymark.storage.key.KeyIds;
 import dev.tallymark.storage.key.KeyIndex;
 import dev.tallymark.storage.row.ColumnKind;
@@ -40,8 +41,8 @@ public final class RowTable {
   private static final int SEGMENTS = 5;
   private static final int KEY_RUNS = 6;
   private static final int CLOCK_RUNS = 7;
+  private static final int INVERTIBLE_HASH = 8;
 
-  private final long seed;
   private final TableLimits limits;
   private final int keyColumn;
   private final int clockColumn;
@@ -54,20 +55,22 @@ public final class RowTable {
   private long leastClock = Long.MAX_VALUE;
   private long greatestClock = Long.MIN_VALUE;
 
-  /** A secret seed keeps anyone from choosing keys that collide. It affects no result. */
   public RowTable(
-      List<ColumnKind> columns, FileStore folder, Workers workers, long seed, TableLimits limits) {
-    this.seed = seed;
+      List<ColumnKind> columns,
+      FileStore folder,
+      Workers workers,
+      KeyHash hash,
+      TableLimits limits) {
     this.limits = limits;
     keyColumn = columns.indexOf(ColumnKind.KEY);
     clockColumn = columns.indexOf(ColumnKind.CLOCK);
     linkColumn = columns.size();
     List<ColumnKind> kinds = Stream.concat(columns.stream(), Stream.of(ColumnKind.LINK)).toList();
-    segments = new Segments(kinds, folder, workers, seed, limits);
-    keys = new KeyIndex(folder, workers, limits);
-    hotRows = new ClockIndex(folder, limits);
+    segments = new Segments(kinds, folder, workers, hash.seed(), limits);
+    keys = new KeyIndex(folder, workers, hash, limits);
+    hotRows = new ClockIndex(folder, workers, limits);
     allRuns = List.of(keys.runs(), hotRows.runs(), segments.runs());
-    appender = new Appender(this, segments, workers, seed, limits);
+    appender = new Appender(this, segments, workers, limits);
   }
 
   /** The table as it was flushed, with the limits that it had. It reads next to nothing. */
@@ -75,7 +78,9 @@ public final class RowTable {
       List<ColumnKind> columns, FileStore folder, Workers workers, Manifest manifest) {
     In saved = field(manifest, LIMITS);
     var limits = new TableLimits(saved.index(), saved.index());
-    var table = new RowTable(columns, folder, workers, field(manifest, SEED).fixed(), limits);
+    boolean isInvertible = manifest.state().get(INVERTIBLE_HASH, In::flag).orElse(false);
+    var hash = new KeyHash(field(manifest, SEED).fixed(), isInvertible);
+    var table = new RowTable(columns, folder, workers, hash, limits);
     table.leastClock = field(manifest, LEAST_CLOCK).signed();
     table.greatestClock = field(manifest, GREATEST_CLOCK).signed();
     table.segments.open(field(manifest, SEGMENTS));
@@ -98,13 +103,14 @@ public final class RowTable {
     hotRows.flush(segments.head());
     TaggedFields state =
         new TaggedFields()
-            .put(SEED, seed, (value, out) -> out.fixed(value))
+            .put(SEED, keys.hash(), (hash, out) -> out.fixed(hash.seed()))
             .put(LIMITS, limits, (l, out) -> out.natural(l.segmentBits()).natural(l.hotKeyRows()))
             .put(LEAST_CLOCK, leastClock, (clock, out) -> out.signed(clock))
             .put(GREATEST_CLOCK, greatestClock, (clock, out) -> out.signed(clock))
             .put(SEGMENTS, segments, Segments::save)
             .put(KEY_RUNS, keys.runs(), Runs::write)
-            .put(CLOCK_RUNS, hotRows.runs(), Runs::write);
+            .put(CLOCK_RUNS, hotRows.runs(), Runs::write)
+            .put(INVERTIBLE_HASH, keys.hash(), (hash, out) -> out.flag(hash.isInvertible()));
     return new Manifest(files(), state);
   }
 
@@ -176,10 +182,6 @@ public final class RowTable {
     allRuns.forEach(Runs::close);
   }
 
-  public long seed() {
-    return seed;
-  }
-
   public int keyColumn() {
     return keyColumn;
   }
@@ -234,10 +236,6 @@ public final class RowTable {
     Segment segment = segments.at(position);
     int row = segments.rowOf(position);
     return segment.touch(row, clockColumn) + segment.touch(row, linkColumn);
-  }
-
-  void indexByClock(long key, long position) {
-    hotRows.add(new ClockIndex.Entry(key, get(position, clockColumn), position), segments.head());
   }
 
   private void trimIndexes() {

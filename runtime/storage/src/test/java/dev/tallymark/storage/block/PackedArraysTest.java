@@ -58,11 +58,6 @@ class PackedArraysTest {
 
       assertThat(IntStream.range(0, spans.length).mapToObj(i -> new String(packed.get(i), UTF_8)))
           .isEqualTo(texts);
-      byte[] all = new byte[packed.length(0, spans.length)];
-      long[] found = new long[spans.length];
-      packed.read(0, spans.length, all, 0, found, 0);
-      assertThat(all).isEqualTo(source);
-      assertThat(found).isEqualTo(spans);
     }
   }
 

@@ -1,0 +1,120 @@
+package dev.tallymark.storage.key;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.storage.block.Block;
+import dev.tallymark.storage.block.PackedLongs;
+import dev.tallymark.storage.block.Spans;
+import java.util.Arrays;
+
+/**
+ * Keys as {@link RecordLayout records} of one width, behind a {@link Directory} that is also a
+ * filter. A search for an absent key costs one cache miss, and one for a present key two.
+ */
+final class RecordBlock implements KeyBlock {
+  /** No id that begins a range is odd, so this tells it from a {@link ColumnBlock}. */
+  static final int VERSION = 1;
+
+  private final Block block;
+  private final RecordLayout layout;
+
+  /** With {@link Spans#SLACK}. */
+  private final byte[] prefix;
+
+  private final PackedLongs directory;
+  private final int firstLine;
+
+  RecordBlock(Block block, In header) {
+    this.block = block;
+    layout = RecordLayout.read(header);
+    prefix = Arrays.copyOf(header.bytes(), layout.prefixLength() + Spans.SLACK);
+    directory = new PackedLongs(block, header);
+    firstLine = header.index();
+  }
+
+  void copyDirectory(long[] into, int at) {
+    directory.read(0, directory.size(), into, at);
+  }
+
+  @Override
+  public int size() {
+    return layout.size();
+  }
+
+  @Override
+  public int locate(long id) {
+    return Directory.locate(directory.get(wordOf(id)), id, layout.rangeBits(), size());
+  }
+
+  @Override
+  public boolean read(int place, long id, StoredKey into) {
+    if (place >= layout.size()) {
+      return false;
+    }
+    copyRecords(place, 1, into);
+    into.id = layout.id(into.records, into.recordAt, layout.floorOf(id));
+    into.state = layout.state(into.records, into.recordAt);
+    return into.id <= (id | KeyIds.LAST_ORDINAL);
+  }
+
+  @Override
+  public void readStem(int place, StoredKey key) {
+    key.resizeStem(layout.stemLength(key.records, key.recordAt));
+    copyStem(key.records, key.recordAt, key.stemLength, key.stem, 0);
+  }
+
+  @Override
+  public void copyRange(long from, long to, KeyEntries into, StoredKey scratch) {
+    int first = firstPlaceOf(wordOf(from));
+    int count = firstPlaceOf(wordOf(to - 1) + 1) - first;
+    copyRecords(first, count, scratch);
+    into.reserve(count, count * layout.leastLength());
+    byte[] records = scratch.records;
+    int width = layout.recordBytes();
+    long id = layout.floorOf(from);
+    for (int i = 0; i < count; i++) {
+      int at = scratch.recordAt + i * width;
+      id = layout.id(records, at, id);
+      int length = layout.stemLength(records, at);
+      int stemAt = into.add(id, layout.state(records, at), length);
+      copyStem(records, at, length, into.stems, stemAt);
+    }
+  }
+
+  @Override
+  public long directoryOffsetOf(long id) {
+    return directory.fileOffsetOf(wordOf(id));
+  }
+
+  @Override
+  public long offsetOf(int place) {
+    return block.offsetOf(firstLine, place * layout.recordBytes());
+  }
+
+  private int wordOf(long id) {
+    return Directory.wordOf(id, layout.rangeBits(), size());
+  }
+
+  private int firstPlaceOf(int word) {
+    return word == directory.size()
+        ? size()
+        : (int) (directory.get(word) >>> Directory.mapBits(size()));
+  }
+
+  private void copyRecords(int first, int count, StoredKey into) {
+    int width = layout.recordBytes();
+    into.resizeRecords(count * width);
+    into.recordAt = block.readLines(firstLine, first * width, count * width, into.records);
+  }
+
+  private void copyStem(byte[] records, int at, int length, byte[] into, int stemAt) {
+    int shared = layout.prefixLength();
+    int from = at + layout.fieldBytes();
+    Spans.copyWithSlack(prefix, 0, into, stemAt, shared);
+    if (length - shared <= layout.inlineBytes()) {
+      Spans.copyWithSlack(records, from, into, stemAt + shared, length - shared);
+    } else {
+      block.read(
+          firstLine, (int) Spans.word(records, from), length - shared, into, stemAt + shared);
+    }
+  }
+}
