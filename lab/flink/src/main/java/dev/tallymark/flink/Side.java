@@ -6,5 +6,5 @@ enum Side {
   TALLYMARK_IDLE,
   FLINK,
   /** Its regional count follows each depot's closes itself, in place of watermarks. */
-  FLINK_BY_HAND
+  FLINK_WITH_SEALS
 }

@@ -28,6 +28,11 @@ public final class Versus implements Callable<Integer> {
       description = "How many depots. Each has 1.6 million facts in the window.")
   private int depots = 64;
 
+  @Option(
+      names = "--seconds",
+      description = "How long a full window is measured, after a warm-up of half that.")
+  private int seconds = 60;
+
   @Option(names = "--sides", split = ",", description = "Which sides.")
   private List<Side> sides = List.of(Side.values());
 
@@ -76,7 +81,7 @@ public final class Versus implements Callable<Integer> {
       throws IOException, InterruptedException {
     var command =
         new ArrayList<>(
-            scenario.command(side, depots, Path.of(System.getProperty("tallymark.home"))));
+            scenario.command(side, depots, seconds, Path.of(System.getProperty("tallymark.home"))));
     command.addAll(List.of("--seed=" + seed, "--json=" + report));
     System.err.println(String.join(" ", command));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
