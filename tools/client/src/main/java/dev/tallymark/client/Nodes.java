@@ -32,6 +32,10 @@ final class Nodes {
       Pattern.compile(
           "(POST /v1/(facts/.*|close)|GET /v1/(schema|clock)|(GET|PUT) /v1/sources)(\\?.*)?");
 
+  /** The calls that have a node plan programs, which can take longer than any other reply. */
+  private static final Pattern PLANNED =
+      Pattern.compile("(PUT /v1/(programs|statics)/[^/?]+|POST /v1/programs/.+/restore)(\\?.*)?");
+
   /**
    * One try at one node. Any {@code IOException} but {@link Refused} leaves the outcome unknown.
    */
@@ -104,13 +108,15 @@ final class Nodes {
   private JsonNode once(URI node, String method, String path, String body, ConditionalChange change)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = request(node, path).method(method, publisher(body));
-    if (body.length() < MIN_BODY_CHARS) {
+    boolean plans = PLANNED.matcher(method + " " + path).matches();
+    if (body.length() < MIN_BODY_CHARS && !plans) {
       return parse(change.attempt(request.build(), this::exchange));
     }
-    // A table or a program cannot be split, so on a slow line each try gets more time than the
-    // last.
+    // A table or a program cannot be split, so on a slow line or at a slow node each try gets more
+    // time than the last.
     long usual = patience.attempt().toMillis();
-    long limit = Math.clamp(3 * tooShortMillis, usual, usual + body.length() / SLOW_CHARS_A_MILLI);
+    long most = (plans ? 9 * usual : usual) + body.length() / SLOW_CHARS_A_MILLI;
+    long limit = Math.clamp(3 * tooShortMillis, usual, most);
     try {
       request.timeout(Duration.ofMillis(limit));
       JsonNode reply = parse(change.attempt(request.build(), this::exchange));

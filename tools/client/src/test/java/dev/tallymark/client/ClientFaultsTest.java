@@ -35,6 +35,22 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aProgramThatTakesLongerToPlanThanOneTryIsStillDeployed() throws Exception {
+    URI node =
+        nodes.start(
+            request -> {
+              if (request.method().equals("PUT")) {
+                Thread.sleep(1_000);
+              }
+              return Reply.ok("{'name': 'p'}");
+            });
+    var patience =
+        new Patience(Duration.ofMillis(500), Duration.ofSeconds(15), Duration.ofSeconds(15));
+    var tally = new TallyClient(List.of(node), "t", patience);
+    assertThat(tally.add("p", "rules").path("name").asString()).isEqualTo("p");
+  }
+
+  @Test
   void aNodeThatFallsSilentInMidReplyIsLeft() throws Exception {
     URI silent = nodes.start(_ -> Reply.stream("{'programs': ["));
     URI well = nodes.start(_ -> Reply.ok("{'programs': [{'name': 'p'}]}"));
