@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,8 +53,18 @@ final class RunQueue {
    */
   private static final long STRETCH = 4;
 
+  /**
+   * While long programs could keep half the workers busy, a turn is at least this many times the
+   * usual length. Some quick program nearly always has work, and short turns left half the cores
+   * idle.
+   */
+  private static final long CROWDED_STRETCH = 2;
+
   private static final int QUICK_WORK_PER_SLOW = 12;
   private static final long WORK_AN_AUTHOR = 8_000;
+
+  /** About a second without a rest. */
+  private static final long LONGEST_FROM_WORK = 4_000_000;
 
   /** What it costs to look at a program at all, in steps of an engine. */
   static final long VISIT_WORK = 100;
@@ -73,6 +85,9 @@ final class RunQueue {
 
     boolean isRemoved;
 
+    /** Since it last rested. */
+    long work;
+
     Entry(long program, String author, Round round) {
       this.program = program;
       this.author = author;
@@ -91,6 +106,10 @@ final class RunQueue {
   private final Round quick = new Round();
   private final Round catchingUp = new Round();
   private final Round slow = new Round();
+
+  /** Of those that are catching up. Some may have left since. */
+  private final List<Entry> longest = new ArrayList<>();
+
   private boolean isSlowNext;
   private boolean hadWorkLeft;
   private long lastTurnEndedAt;
@@ -245,7 +264,12 @@ final class RunQueue {
     }
 
     void run() {
-      boolean isHurried = hasQuick();
+      boolean isCrowded =
+          !isBrief
+              && hadWorkLeft
+              && catchingUp.hasAtLeast(Math.max(2, halfTheWorkers()))
+              && workers.count() > 1;
+      boolean isHurried = hasQuick() && !isCrowded;
       int wanted =
           Math.min(workers.count(), workers.tasksFor(size(), hadWorkLeft ? 1 : PROGRAMS_A_WORKER));
       var first = new ArrayList<Stint>();
@@ -254,7 +278,8 @@ final class RunQueue {
       }
       long now = steadyMillis.getAsLong();
       long owed = isHurried || isBrief || !hadWorkLeft ? 0 : STRETCH * (now - lastTurnEndedAt);
-      long turns = Math.clamp(owed / UNHURRIED_MILLIS_A_TURN, 1, STRETCH);
+      long turns =
+          Math.clamp(owed / UNHURRIED_MILLIS_A_TURN, isCrowded ? CROWDED_STRETCH : 1, STRETCH);
       isHurried |= first.size() == 1 && turns == 1;
       long share = isHurried ? QUICK_WORK_A_TURN : turns * UNHURRIED_WORK_A_TURN;
       turnEndsAt = now + (isHurried ? QUICK_MILLIS_A_TURN : turns * UNHURRIED_MILLIS_A_TURN);
@@ -282,6 +307,7 @@ final class RunQueue {
             boolean wasBusy = isBusy.test(entry.program);
             long work = VISIT_WORK + slice.give(entry.program, worker);
             stint.work += work;
+            entry.work += work;
             stint.workOfBusy += wasBusy ? work : 0;
           }
           (runs && !entry.isRemoved ? again : aside).add(entry);
@@ -304,7 +330,11 @@ final class RunQueue {
       }
       for (Entry entry : again) {
         entry.isOut = false;
-        entry.round.of(entry.author).addLast(entry);
+        if (entry.round == catchingUp && isAmongTheLongest(entry)) {
+          entry.round.of(entry.author).addFirst(entry);
+        } else {
+          entry.round.of(entry.author).addLast(entry);
+        }
       }
       setAside.addAll(aside);
       again.clear();
@@ -326,6 +356,25 @@ final class RunQueue {
         turnEndsAt = Math.min(turnEndsAt, steadyMillis.getAsLong() + 1);
       }
     }
+  }
+
+  private int halfTheWorkers() {
+    return workers.count() / 2;
+  }
+
+  /**
+   * A program has one core at most, so with equal turns the longest backfills would end alone. They
+   * go before their authors' others, on up to half the workers.
+   */
+  private boolean isAmongTheLongest(Entry entry) {
+    longest.removeIf(one -> one.isRemoved || one.round != catchingUp);
+    if (entry.work >= LONGEST_FROM_WORK && !longest.contains(entry)) {
+      longest.add(entry);
+    }
+    if (longest.size() > halfTheWorkers()) {
+      longest.remove(Collections.min(longest, Comparator.comparingLong(one -> one.work)));
+    }
+    return longest.contains(entry);
   }
 
   private @Nullable Stint take() {
@@ -373,6 +422,10 @@ final class RunQueue {
 
     boolean isEmpty() {
       return byAuthor.isEmpty();
+    }
+
+    boolean hasAtLeast(int programs) {
+      return byAuthor.values().stream().limit(programs).mapToInt(Deque::size).sum() >= programs;
     }
 
     boolean isOwed() {

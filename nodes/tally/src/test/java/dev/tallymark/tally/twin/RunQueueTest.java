@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.storage.PooledWorkers;
 import dev.tallymark.storage.Workers;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,6 +81,48 @@ class RunQueueTest {
     turns(1);
 
     assertThat(slices.get(0L)).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void aLiveProgramDoesNotShortenTheTurnsOfManyBackfillsButACloseDoes() {
+    queue = queueOn(new PooledWorkers(_ -> {}, 8));
+    LongStream.range(0, 20).forEach(program -> queue.add(program, true));
+    turns(1);
+
+    assertThat(List.of(false, true))
+        .map(
+            isBrief -> {
+              long start = now;
+              queue.add(BOBS);
+              var _ =
+                  queue.turn(
+                      _ -> true,
+                      (program, _) -> {
+                        if (program == BOBS) {
+                          queue.remove(program);
+                        }
+                        now += queue.isTurnOver() ? 0 : 1;
+                        return 1;
+                      },
+                      isBrief);
+              return now - start;
+            })
+        .satisfiesExactly(
+            calm -> assertThat(calm).isEqualTo(12),
+            brief -> assertThat(brief).isLessThanOrEqualTo(3));
+  }
+
+  @Test
+  void theLongestBackfillHasAWorkerInEveryTurn() {
+    queue = queueOn(new PooledWorkers(_ -> {}, 2));
+    queue.add(0, true);
+    turns(200);
+    LongStream.range(1, 500).forEach(program -> queue.add(program, true));
+    slices.clear();
+    turns(20);
+
+    assertThat(slices.get(0L)).isGreaterThanOrEqualTo(20);
+    assertThat(slices).hasSizeGreaterThan(20);
   }
 
   @Test
