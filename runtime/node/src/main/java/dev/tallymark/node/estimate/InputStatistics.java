@@ -11,6 +11,7 @@ import dev.tallymark.node.estimate.RowRate.Kind;
 import dev.tallymark.node.estimate.RowRate.Spread;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class InputStatistics {
   private final Map<List<Object>, RowRate> rates = new HashMap<>();
   private final Map<Integer, Map<String, StreamProfile>> byStream = new HashMap<>();
   private final Map<Lookup, Set<Object>> lookups = new HashMap<>();
+  private final Map<Lookup, Integer> distinctValues = new HashMap<>();
 
   InputStatistics(Genesis genesis, FleetProfile fleet) {
     this.genesis = genesis;
@@ -88,12 +90,23 @@ final class InputStatistics {
     return lookups.computeIfAbsent(new Lookup(atom.relation(), constants, column), this::scan);
   }
 
+  private List<byte[]> rowsOf(String relation) {
+    Schema schema = genesis.schema();
+    List<byte[]> rows = genesis.knownStatics().newest(relation);
+    return schema.find(relation).map(one -> AddedColumns.fit(rows, one, schema)).orElse(rows);
+  }
+
+  /** Every estimate asks, so it decodes no row. */
+  private int countValues(Lookup lookup) {
+    List<byte[]> rows = rowsOf(lookup.relation);
+    var hashes = new LongOpenHashSet(rows.size());
+    rows.forEach(row -> hashes.add(Values.hash(row, lookup.column)));
+    return hashes.size();
+  }
+
   private Set<Object> scan(Lookup lookup) {
     var values = new HashSet<>();
-    Schema schema = genesis.schema();
-    List<byte[]> rows = genesis.knownStatics().newest(lookup.relation);
-    for (byte[] encoded :
-        schema.find(lookup.relation).map(one -> AddedColumns.fit(rows, one, schema)).orElse(rows)) {
+    for (byte[] encoded : rowsOf(lookup.relation)) {
       List<Object> row = Values.decode(encoded);
       if (IntStream.range(0, lookup.constants.size())
           .allMatch(i -> matches(lookup.constants.get(i), row.get(i)))) {
@@ -140,7 +153,7 @@ final class InputStatistics {
       for (int i = 0; i < relation.columns().size(); i++) {
         if (relation.columns().get(i).name().equals(columnName)) {
           var all = new Lookup(relation.name(), List.of(), i);
-          most = Math.max(most, lookups.computeIfAbsent(all, this::scan).size());
+          most = Math.max(most, distinctValues.computeIfAbsent(all, this::countValues));
         }
       }
     }
