@@ -75,7 +75,7 @@ final class Extracts {
   Optional<SharedExtract> add(Form form, Program reader) {
     SharedExtract extract = byForm.get(form);
     if (extract == null) {
-      Guard guard = works.fit(form).guard();
+      Guard guard = works.fitExtract(form).guard();
       if (guard.passesNothing()) {
         return Optional.empty();
       }

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -82,7 +83,7 @@ final class Fitting {
         wholeStatics.addAll(Steps.groupRelations(decide.need()));
       }
     }
-    stage.sends().forEach(send -> use(send.relation(), List.of(), List.of()));
+    stage.sends().forEach(send -> use(send.relation(), List.of(), List.of(), Optional.empty()));
     // The witnesses of a negation are of no use at a depot that can have no candidate.
     if (!sendsFrom(relation -> !byHead.containsKey(relation.name()), satisfiable)) {
       alternatives.clear();
@@ -95,7 +96,9 @@ final class Fitting {
 
   Guard guard() {
     boolean cheap =
-        alternatives.stream().filter(one -> !one.inequalities().isEmpty()).count()
+        alternatives.stream()
+                .filter(one -> !one.inequalities().isEmpty() || one.part().isPresent())
+                .count()
             <= MOST_WITH_INEQUALITIES;
     return new Guard(
         alternatives.stream()
@@ -157,7 +160,11 @@ final class Fitting {
     }
     for (Literal literal : body) {
       if (literal instanceof Atom atom) {
-        use(atom.relation(), conditions(atom, known), inequalities(atom, body));
+        use(
+            atom.relation(),
+            conditions(atom, known),
+            inequalities(atom, body),
+            partTest(atom, body));
       } else if (literal instanceof Literal.Point point) {
         var _ = examine(point.body(), new HashMap<>(known));
       }
@@ -165,7 +172,11 @@ final class Fitting {
     return true;
   }
 
-  private void use(String name, List<Guard.Among> conditions, List<Inequality> inequalities) {
+  private void use(
+      String name,
+      List<Guard.Among> conditions,
+      List<Inequality> inequalities,
+      Optional<PartTest> part) {
     Relation relation = requireNonNull(relations.get(name));
     if (relation.kind() instanceof Relation.Stream) {
       int owner = relation.indexOf(Column.Role.OWNER);
@@ -173,7 +184,10 @@ final class Fitting {
           new Guard.Alternative(
               schema.streamNumber(name),
               List.copyOf(conditions.stream().filter(among -> among.column() != owner).toList()),
-              inequalities));
+              inequalities,
+              part.filter(
+                  one ->
+                      relation.columns().get(one.part().column()).role() != Column.Role.PRIVATE)));
     } else if (relation.kind() instanceof Relation.Static) {
       if (conditions.isEmpty()) {
         wholeStatics.add(name);
@@ -257,6 +271,12 @@ final class Fitting {
         .flatMap(literal -> Inequality.of(literal, atom.arguments()).stream())
         .limit(MOST_INEQUALITIES)
         .toList();
+  }
+
+  private static Optional<PartTest> partTest(Atom atom, List<Literal> body) {
+    return body.stream()
+        .flatMap(literal -> PartTest.of(literal, atom.arguments()).stream())
+        .findFirst();
   }
 
   /** Null for "any". Equal floats need not have equal bits, so nothing is known of those. */

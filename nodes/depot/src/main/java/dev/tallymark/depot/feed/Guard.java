@@ -3,6 +3,7 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.engine.Values;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A condition that every fact meets which a stage could use at this depot. It compares hashes of
@@ -20,7 +21,11 @@ record Guard(List<Alternative> alternatives) {
   }
 
   /** What one atom of a stream asks of a fact. */
-  record Alternative(int stream, List<Among> conditions, List<Inequality> inequalities) {
+  record Alternative(
+      int stream, List<Among> conditions, List<Inequality> inequalities, Optional<PartTest> part) {
+    Alternative(int stream, List<Among> conditions, List<Inequality> inequalities) {
+      this(stream, conditions, inequalities, Optional.empty());
+    }
 
     boolean passes(LocatedFact fact) {
       for (int i = 0; i < conditions.size(); i++) {
@@ -29,16 +34,16 @@ record Guard(List<Alternative> alternatives) {
           return false;
         }
       }
-      return keepsOrder(fact);
+      return passesOtherTests(fact);
     }
 
-    boolean keepsOrder(LocatedFact fact) {
+    boolean passesOtherTests(LocatedFact fact) {
       for (int i = 0; i < inequalities.size(); i++) {
         if (!inequalities.get(i).mayHold(fact)) {
           return false;
         }
       }
-      return true;
+      return part.isEmpty() || part.get().mayHold(fact);
     }
   }
 

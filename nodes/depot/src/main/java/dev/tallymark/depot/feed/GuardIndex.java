@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,6 +21,9 @@ import java.util.function.Predicate;
 final class GuardIndex<T> {
   /** So many tests of an alternative cost about as much as one step of an engine. */
   private static final int TESTS_PER_STEP = 4;
+
+  /** Each costs every fact a look-up, which no program is charged for. */
+  private static final int MOST_PARTS = 8;
 
   /** Whoever is behind a guard. It is told of a fact once, however many alternatives pass. */
   private static final class Guarded<T> {
@@ -36,7 +40,10 @@ final class GuardIndex<T> {
 
   private record Drawer<T>(int column, Long2ObjectOpenHashMap<List<Filed<T>>> byHash) {}
 
-  private record OfStream<T>(List<Filed<T>> unconditional, List<Drawer<T>> drawers) {}
+  private record PartDrawer<T>(PartTest.Part part, Long2ObjectOpenHashMap<List<Filed<T>>> byHash) {}
+
+  private record OfStream<T>(
+      List<Filed<T>> unconditional, List<Drawer<T>> drawers, List<PartDrawer<T>> byPart) {}
 
   private final List<OfStream<T>> streams = new ArrayList<>();
   private final LocatedFact located = new LocatedFact();
@@ -44,7 +51,7 @@ final class GuardIndex<T> {
 
   GuardIndex(int streamCount) {
     for (int stream = 0; stream < streamCount; stream++) {
-      streams.add(new OfStream<>(new ArrayList<>(), new ArrayList<>()));
+      streams.add(new OfStream<>(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
     }
   }
 
@@ -54,7 +61,11 @@ final class GuardIndex<T> {
       OfStream<T> stream = streams.get(alternative.stream());
       var filed = new Filed<>(alternative, behind);
       if (alternative.conditions().isEmpty()) {
-        stream.unconditional.add(filed);
+        alternative
+            .part()
+            .flatMap(test -> listFor(test, stream))
+            .orElse(stream.unconditional)
+            .add(filed);
         continue;
       }
       // A column of few values, such as a status, soon has the fullest lists and is avoided.
@@ -73,22 +84,42 @@ final class GuardIndex<T> {
     for (Guard.Alternative alternative : guard.alternatives()) {
       OfStream<T> stream = streams.get(alternative.stream());
       stream.unconditional.removeIf(its);
+      if (alternative.part().orElse(null) instanceof PartTest(_, long hash)) {
+        stream.byPart.forEach(drawer -> remove(its, hash, drawer.byHash));
+        stream.byPart.removeIf(drawer -> drawer.byHash.isEmpty());
+      }
       for (Guard.Among among : alternative.conditions()) {
         var byHash = drawer(stream, among.column()).byHash;
         for (long hash : among.hashes()) {
-          List<Filed<T>> list = byHash.get(hash);
-          if (list != null && list.removeIf(its) && list.isEmpty()) {
-            byHash.remove(hash);
-          }
+          remove(its, hash, byHash);
         }
       }
     }
   }
 
+  private void remove(
+      Predicate<Filed<T>> its, long hash, Long2ObjectOpenHashMap<List<Filed<T>>> byHash) {
+    List<Filed<T>> list = byHash.get(hash);
+    if (list != null && list.removeIf(its) && list.isEmpty()) {
+      byHash.remove(hash);
+    }
+  }
+
+  private Optional<List<Filed<T>>> listFor(PartTest test, OfStream<T> stream) {
+    Predicate<PartDrawer<T>> fits = drawer -> drawer.part.equals(test.part());
+    if (stream.byPart.size() < MOST_PARTS && stream.byPart.stream().noneMatch(fits)) {
+      stream.byPart.add(new PartDrawer<>(test.part(), new Long2ObjectOpenHashMap<>()));
+    }
+    return stream.byPart.stream()
+        .filter(fits)
+        .findFirst()
+        .map(drawer -> drawer.byHash.computeIfAbsent(test.hash(), _ -> new ArrayList<Filed<T>>(1)));
+  }
+
   /** False if no fact of the stream can pass any guard. */
   boolean hasAny(int streamNumber) {
     OfStream<T> stream = streams.get(streamNumber);
-    return !stream.unconditional.isEmpty() || !stream.drawers.isEmpty();
+    return !stream.unconditional.isEmpty() || !stream.drawers.isEmpty() || !stream.byPart.isEmpty();
   }
 
   /**
@@ -121,6 +152,12 @@ final class GuardIndex<T> {
     searches++;
     OfStream<T> stream = streams.get(streamNumber);
     visit(stream.unconditional, fact, each, charge);
+    for (int i = 0; i < stream.byPart.size(); i++) {
+      PartDrawer<T> drawer = stream.byPart.get(i);
+      if (drawer.byHash.get(fact.hash(drawer.part)) instanceof List<Filed<T>> filed) {
+        visit(filed, fact, each, charge);
+      }
+    }
     for (int i = 0; i < stream.drawers.size(); i++) {
       Drawer<T> drawer = stream.drawers.get(i);
       if (!drawer.byHash.isEmpty()
@@ -137,7 +174,7 @@ final class GuardIndex<T> {
         continue;
       }
       if (filed.alternative.conditions().size() <= 1
-          ? filed.alternative.keepsOrder(fact)
+          ? filed.alternative.passesOtherTests(fact)
           : filed.alternative.passes(fact)) {
         filed.behind.lastSearch = searches;
         each.accept(filed.behind.value);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.query.Substring;
 import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.node.link.FlagTest;
 import dev.tallymark.node.link.RowMatcher;
@@ -85,6 +86,13 @@ final class LocatedFact {
       hashes[column] = Values.hash(bytes, starts[column], starts[column + 1]);
     }
     return hashes[column];
+  }
+
+  long hash(PartTest.Part part) {
+    int end = starts[part.column() + 1];
+    int first = end - Values.symbolLength(bytes, starts[part.column()]);
+    Substring found = Substring.of(bytes, first, end, part.start(), part.length());
+    return Values.hash(bytes, found.from(), found.to());
   }
 
   boolean passes(RowMatcher matcher, long clock) {

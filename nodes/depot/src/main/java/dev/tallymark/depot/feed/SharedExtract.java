@@ -205,7 +205,7 @@ final class SharedExtract implements Selector {
 
   private Extractor.Lens lens(Extractor extractor) {
     if (lens == null) {
-      Fitting fitting = works.fit(form);
+      Fitting fitting = works.fitExtract(form);
       send = fitting.stage().sends().getFirst();
       blindedColumns = Blinder.columnsOf(fitting.stage())[0];
       repeats = repeats == null ? new Repeats(fitting.stage(), works.room()) : repeats;

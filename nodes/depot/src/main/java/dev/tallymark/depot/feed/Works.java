@@ -1,6 +1,8 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.share.Form;
+import dev.tallymark.analyzer.share.UnfoldedExtract;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.lookup.EntryFinder;
 import dev.tallymark.engine.AddedColumns;
@@ -92,6 +94,12 @@ record Works(
   /** Starts every key of one program. */
   Out keyOf(long program) {
     return keys().fixed(program);
+  }
+
+  /** For one that is shared. A program's own engine runs its extracts as they are. */
+  Fitting fitExtract(Form form) {
+    Stage stage = UnfoldedExtract.of(form.stage(genesis.schema()));
+    return new Fitting(stage, genesis.schema(), statics, depot);
   }
 
   Fitting fit(Form form) {

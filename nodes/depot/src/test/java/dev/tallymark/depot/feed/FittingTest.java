@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.analyzer.share.UnfoldedExtract;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,7 @@ class FittingTest {
   private int pruned;
   private int remainders;
   private int arrangedRows;
+  private int unfolded;
 
   @Test
   void aGuardNeverRejectsAFactThatItsRulesWouldUse() {
@@ -69,7 +71,7 @@ class FittingTest {
           .value()
           .ifPresent(plan -> drawn.depots().forEach(depot -> check(drawn, plan, depot)));
     }
-    assertThat(List.of(rejected, sentPastAGuard, pruned, remainders, arrangedRows))
+    assertThat(List.of(rejected, sentPastAGuard, pruned, remainders, arrangedRows, unfolded))
         .allMatch(count -> count > 20);
   }
 
@@ -82,6 +84,31 @@ class FittingTest {
     assertThat(passes(late, 13, 10, 7)).isFalse();
     Guard heavy = guardOf("out(p) :- scan{parcel: p, at: t, due: x, weight: w}, w + 1 < 0.");
     assertThat(passes(heavy, 0, 0, Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aGuardTestsPartsOfSymbolsAndListsThroughOtherRelations() {
+    String seen =
+        """
+        .decl out(p: symbol, d: symbol) .output out
+        .decl seen(p: symbol, d: symbol, n: number)
+        seen(p, d, w + 1) :- scan{parcel: p, depot: d, weight: w}.
+        seen(p, cat("d", substr(e, 1, 3)), 2) :- move{parcel: p, next: e}.
+        """;
+    for (String rules :
+        List.of(
+            "out(p, d) :- seen(p, d, 2), substr(p, 0, 1) = \"a\".",
+            ".decl ours(p: symbol) ours(\"a\"). ours(\"b\"). out(p, d) :- ours(p), seen(p, d, _).")) {
+      rejected = 0;
+      sentPastAGuard = 0;
+      Plan plan =
+          Compiler.compile(SCHEMA, new Source("p", seen + rules), new Layout.Fleet(SHARDS))
+              .orElseThrow();
+      for (long seed = 0; seed < 10; seed++) {
+        check(RandomCases.lengthyAround(seen + rules, seed), plan, "d000");
+      }
+      assertThat(List.of(rejected, sentPastAGuard)).as(rules).allMatch(count -> count > 0);
+    }
   }
 
   @Test
@@ -137,7 +164,9 @@ class FittingTest {
     arrangedRows += actual.size();
     var extractor = Extractor.create(SCHEMA);
     for (Extract extract : outline.extracts()) {
-      var fitting = new Fitting(extract.form().stage(SCHEMA), SCHEMA, new Statics(statics), depot);
+      Stage written = extract.form().stage(SCHEMA);
+      var fitting = new Fitting(UnfoldedExtract.of(written), SCHEMA, new Statics(statics), depot);
+      unfolded += fitting.stage().equals(written) ? 0 : 1;
       var stamps = new HashSet<Long>();
       Extractor.Lens lens =
           extractor.lens(
@@ -221,7 +250,10 @@ class FittingTest {
         passing.add(fact);
       }
       if (guard.alternatives().stream()
-          .anyMatch(one -> one.stream() == fact.stream && !one.conditions().isEmpty())) {
+          .anyMatch(
+              one ->
+                  one.stream() == fact.stream
+                      && (!one.conditions().isEmpty() || one.part().isPresent()))) {
         rejected += passes ? 0 : 1;
         sentPastAGuard += passes ? 1 : 0;
       }
