@@ -55,6 +55,29 @@ class FromTheStoreTest {
         .containsExactlyInAnyOrder(List.of("early", 4 * HOUR), List.of("late", 4 * HOUR));
   }
 
+  @Test
+  void rowsThatComeWithTheirCloseAreReadBeforeItCountsAsFinished() {
+    Deployment program =
+        deploy(
+            """
+            .decl twice(parcel: symbol, at: time)
+            .output twice
+            twice(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 24h.""",
+            0);
+    fleet.close(HOUR, "d000", "d001");
+    fleet.settle();
+    fleet.tally("t1").crash();
+    fleet.tally("t0").pause();
+    fleet.scan("P1", "d000", HOUR + 1, "arrive");
+    fleet.scan("P1", "d000", HOUR + 2, "depart");
+    fleet.close(HOUR + 2, "d000", "d001");
+    fleet.world.run(200);
+    fleet.tally("t0").resume();
+
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("P1", HOUR + 2));
+    assertThat(fleet.tally("t0").node().suspended(program)).isEmpty();
+  }
+
   private Deployment deploy(String rules, long start) {
     CompiledProgram compiled =
         CompiledProgram.compile(

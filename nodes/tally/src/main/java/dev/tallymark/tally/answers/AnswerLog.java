@@ -205,9 +205,11 @@ final class AnswerLog {
     earlierPlans = theirPlans;
   }
 
-  /** Says whether the answer was new. To be followed by {@link #wake()}. */
-  boolean add(int output, Tuple tuple, int ofVersion) {
-    return !hasExpired(tuple.stamp()) && !isSecondGuess(tuple) && offer(output, tuple, ofVersion);
+  /** Says whether the answer was new. To be followed by {@link #wake()}. See {@link Tail#offer}. */
+  boolean add(int output, Tuple tuple, int ofVersion, boolean isCovered) {
+    return !hasExpired(tuple.stamp())
+        && !isSecondGuess(tuple)
+        && offer(output, tuple, ofVersion, isCovered);
   }
 
   /**
@@ -257,7 +259,7 @@ final class AnswerLog {
         early.read(
             waiting,
             entries -> {
-              entries.forEach(entry -> append(entry.output, entry.tuple, entry.version));
+              entries.forEach(entry -> append(entry.output, entry.tuple, entry.version, false));
               tail.write();
             });
         early.remove(waiting);
@@ -281,7 +283,7 @@ final class AnswerLog {
 
   /** From another node's log. One that has expired is taken too, for its identity. */
   void addCopies(List<Entry> copies) {
-    copies.forEach(copy -> offer(copy.output, copy.tuple, copy.version));
+    copies.forEach(copy -> offer(copy.output, copy.tuple, copy.version, false));
     tail.write();
     wake();
   }
@@ -380,7 +382,7 @@ final class AnswerLog {
     disk.write(batch);
   }
 
-  private boolean offer(int output, Tuple tuple, int ofVersion) {
+  private boolean offer(int output, Tuple tuple, int ofVersion, boolean isCovered) {
     if (tuple.stamp() == Time.NEVER && !hasBegun(ofVersion, progress())) {
       early.add(output, tuple, ofVersion);
       return false;
@@ -388,10 +390,10 @@ final class AnswerLog {
     if (tuple.stamp() == Time.NEVER) {
       giveEarlyAnswers(); // A row bears the first version that gives it.
     }
-    return append(output, tuple, ofVersion);
+    return append(output, tuple, ofVersion, isCovered && tuple.stamp() != Time.NEVER);
   }
 
-  private boolean append(int output, Tuple tuple, int ofVersion) {
+  private boolean append(int output, Tuple tuple, int ofVersion, boolean isCovered) {
     boolean isNew =
         tail.offer(
             identityOf(output, tuple),
@@ -399,7 +401,8 @@ final class AnswerLog {
             planned().plan().outputs().get(output),
             tuple,
             ofVersion,
-            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
+            tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp(),
+            isCovered);
     if (!isNew && ofVersion < version) {
       tail.preferEarlier(identityOf(output, tuple), output, tuple, ofVersion);
     }

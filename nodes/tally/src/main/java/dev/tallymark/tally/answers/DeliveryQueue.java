@@ -3,6 +3,7 @@ package dev.tallymark.tally.answers;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Lane;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 
@@ -26,7 +27,10 @@ final class DeliveryQueue {
     int answers();
   }
 
-  /** One lane's work. Its three kinds take turns, so that none starves another. */
+  /**
+   * One lane's work. Its three kinds share the time, so that none starves another. If they shared
+   * tasks, each small one would wait for several large ones.
+   */
   private static final class Backlog {
     final LinkedHashSet<Task> messages = new LinkedHashSet<>();
     final LinkedHashSet<Task> withAnswers = new LinkedHashSet<>();
@@ -36,17 +40,25 @@ final class DeliveryQueue {
     private final List<LinkedHashSet<Task>> rota =
         List.of(messages, withAnswers, messages, withAnswers, withProgress);
 
-    private int next;
+    /** By place in the rota, how much more work it has had than the last one that was chosen. */
+    private final long[] lead = new long[rota.size()];
 
     boolean isEmpty() {
       return messages.isEmpty() && withAnswers.isEmpty() && withProgress.isEmpty();
     }
 
     Task remove() {
-      do {
-        next = (next + 1) % rota.size();
-      } while (rota.get(next).isEmpty());
-      return rota.get(next).removeFirst();
+      int next = -1;
+      for (int place = 0; place < lead.length; place++) {
+        if (!rota.get(place).isEmpty() && (next < 0 || lead[place] < lead[next])) {
+          next = place;
+        }
+      }
+      long least = lead[next];
+      Arrays.setAll(lead, place -> Math.max(0, lead[place] - least));
+      Task task = rota.get(next).removeFirst();
+      lead[next] = WORK_A_TASK + task.answers();
+      return task;
     }
   }
 

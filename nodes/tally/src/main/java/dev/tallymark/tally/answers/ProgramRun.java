@@ -159,7 +159,7 @@ final class ProgramRun {
         continue;
       }
       int output = planned().outputOf(answer.stage(), answer.send());
-      if (log.add(output, answer.tuple(), tenure.version())) {
+      if (log.add(output, answer.tuple(), tenure.version(), isCovered(answer.tuple()))) {
         checkIsAboveProgress(answer.tuple());
         added = true;
       }
@@ -201,11 +201,15 @@ final class ProgramRun {
   }
 
   /** Twins that had different parts of a lost site's log may overtake each other's progress. */
-  private void checkIsAboveProgress(Tuple answer) {
-    if (!isBroken
+  private boolean isCovered(Tuple answer) {
+    return !isBroken
         && isBelowProgress(answer)
         && !log.twinsMayDiffer(program.id(), answer.stamp())
-        && answer.need().writtenOff().isEmpty()) {
+        && answer.need().writtenOff().isEmpty();
+  }
+
+  private void checkIsAboveProgress(Tuple answer) {
+    if (isCovered(answer)) {
       isBroken = true;
       whenBroken.accept(
           this,

@@ -1,10 +1,12 @@
 package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Tells most new answers of one log from those that it has, without a read. It errs only towards
@@ -70,8 +72,9 @@ final class Sightings {
   /** Any function of the row alone would be safe. It is never {@link Time#NEVER}. */
   static long dateOf(Relation relation, byte[] values) {
     long date = NO_DATE;
-    for (int column = 0; column < relation.columns().size(); column++) {
-      if (relation.columns().get(column).type() == Type.TIME) {
+    List<Column> columns = relation.columns();
+    for (int column = 0; column < columns.size(); column++) {
+      if (columns.get(column).type() == Type.TIME) {
         date = Math.max(date, Values.number(values, column));
       }
     }
@@ -89,9 +92,11 @@ final class Sightings {
   }
 
   boolean mayHave(long hash, long date) {
-    if (date <= forgottenThrough) {
-      return true;
-    }
+    return date <= forgottenThrough || recalls(hash, date);
+  }
+
+  /** Whether a filter has the row. Each takes about one stranger in 250 for one of its own. */
+  boolean recalls(long hash, long date) {
     long bits = bitsOf(hash);
     for (Filter filter : filters) {
       if (date <= filter.latest && (filter.words[filter.place(hash)] & bits) == bits) {

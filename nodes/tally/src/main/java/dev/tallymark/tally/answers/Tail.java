@@ -96,9 +96,20 @@ final class Tail {
     return sum;
   }
 
-  /** Says whether the answer was new. */
+  /**
+   * Says whether the answer was new.
+   *
+   * @param isCovered whether a progress has promised that the log has it. It is then looked for
+   *     only to notice a defect, for which a filter is enough. A twin that lags sends nothing else.
+   */
   boolean offer(
-      byte[] identity, int output, Relation relation, Tuple tuple, int version, long time) {
+      byte[] identity,
+      int output,
+      Relation relation,
+      Tuple tuple,
+      int version,
+      long time,
+      boolean isCovered) {
     long hash = Sightings.hash(identity);
     if (clerk.recent.find(identity, hash) instanceof Recent.Arrival first) {
       if (tuple.stamp() != Time.NEVER && tuple.stamp() < first.stamp()) {
@@ -106,8 +117,11 @@ final class Tail {
       }
       return false;
     }
-    clerk.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     long date = Sightings.dateOf(relation, tuple.values());
+    if (isCovered && sightings.recalls(hash, date)) {
+      return false;
+    }
+    clerk.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
       return false;
     }

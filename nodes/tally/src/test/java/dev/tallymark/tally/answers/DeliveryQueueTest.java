@@ -36,6 +36,14 @@ class DeliveryQueueTest {
   }
 
   @Test
+  void hundredsThatAwaitOnlyProgressDoNotEachWaitForLargeMessages() {
+    IntStream.range(0, 2_000).forEach(_ -> queue.receive(Lane.NORMAL, task("message", 500)));
+    IntStream.range(0, 400).forEach(_ -> queue.wake(Lane.NORMAL, task("progress", 0)));
+    drain();
+    assertThat(done.lastIndexOf("progress")).isLessThan(420);
+  }
+
+  @Test
   void aSubscriberThatIsWokenOftenRunsOnce() {
     DeliveryQueue.Task subscriber = task("subscriber", 1);
     IntStream.range(0, 10).forEach(_ -> queue.wake(Lane.NORMAL, subscriber));

@@ -1,0 +1,67 @@
+package dev.tallymark.tally.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.World;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Host;
+import dev.tallymark.seal.Need;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CoveredAnswersTest {
+  /** More than {@link Recent} remembers of such long rows. */
+  private static final int ANSWERS = 20_000;
+
+  private static final String PADDING = "x".repeat(1_000);
+  private static final Relation RELATION =
+      Language.schema(
+              new Source("schema", ".stream s(p: symbol, depot: symbol owner, at: time clock)"))
+          .orElseThrow()
+          .streams()
+          .getFirst();
+
+  private final Host host = new World(1).start("t", made -> made).node();
+  private final Tail tail =
+      new Tail(new Clerk(host, OptionalLong::empty), kind -> AnswerLog.prefix().octet(kind), 1);
+
+  @Test
+  void anAnswerThatNoProgressCoversIsNeverLostToAFilter() {
+    assertThat(countNew(0, false)).isEqualTo(ANSWERS);
+  }
+
+  @Test
+  void aLateRepeatThatAProgressCoversNeedsNoRead() {
+    var _ = countNew(0, false);
+    tail.write();
+    host.disk().write(new Batch().deletePrefix(AnswerLog.prefix().toBytes()));
+
+    assertThat(countNew(0, true)).isZero();
+  }
+
+  @Test
+  void oneThatTheLogLacksIsStillNoticed() {
+    var _ = countNew(0, false);
+
+    assertThat(countNew(ANSWERS, true)).isGreaterThan(ANSWERS * 95 / 100);
+  }
+
+  private long countNew(long first, boolean isCovered) {
+    return LongStream.range(first, first + ANSWERS)
+        .filter(number -> offer(number, isCovered))
+        .count();
+  }
+
+  private boolean offer(long number, boolean isCovered) {
+    byte[] row = Values.encode(List.of(number + PADDING, "d", 1L));
+    byte[] identity = AnswerLog.prefix().octet(2).raw(row).toBytes();
+    return tail.offer(identity, 0, RELATION, new Tuple(row, 1, Need.NOTHING), 1, 1, isCovered);
+  }
+}
