@@ -80,6 +80,8 @@ public final class Jvm {
   // Beyond this, pointers double in size and the class cache no longer fits.
   private static final long MOST_TALLY_MIB = 28 << 10;
 
+  private static final long MOST_TALLY_YOUNG_MIB = 1 << 10;
+
   private Jvm() {}
 
   public static String java() {
@@ -101,30 +103,39 @@ public final class Jvm {
    * shares of the whole. So that part must be small.
    */
   private static long youngMib(String heap) {
+    return Math.clamp(mib(heap) / 8, 4, 32);
+  }
+
+  private static long mib(String heap) {
     double size = Double.parseDouble(heap.substring(0, heap.length() - 1));
-    double mib = heap.endsWith("g") || heap.endsWith("G") ? size * 1024 : size;
-    return Math.clamp((long) (mib / 8), 4, 32);
+    return (long) (heap.endsWith("g") || heap.endsWith("G") ? size * 1024 : size);
   }
 
   /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */
   public static List<String> busy(String heap) {
-    return busy(heap, 4);
+    return join(g1(4, 50), heap);
   }
 
-  private static List<String> busy(String heap, int mostCollectors) {
+  private static List<String> g1(int mostCollectors, int pauseMillis) {
     int collectors = Math.min(mostCollectors, Runtime.getRuntime().availableProcessors());
-    return join(
-        List.of(
-            "-XX:+UseG1GC",
-            "-Xms64m",
-            "-XX:MaxGCPauseMillis=50",
-            "-XX:ParallelGCThreads=" + collectors),
-        heap);
+    return List.of(
+        "-XX:+UseG1GC",
+        "-Xms64m",
+        "-XX:MaxGCPauseMillis=" + pauseMillis,
+        "-XX:ParallelGCThreads=" + collectors);
   }
 
-  /** A pause stops all its workers, so it has more collectors. */
+  /**
+   * A pause stops all its workers, so it has more collectors. Its heap stays near what is alive,
+   * since the store's files need the rest of the memory.
+   */
   static List<String> tally(String heap) {
-    return withHugePages(busy(heap, 8));
+    var own = new ArrayList<>(g1(8, 30));
+    own.add("-XX:MaxNewSize=" + Math.min(mib(heap) / 2, MOST_TALLY_YOUNG_MIB) + "m");
+    // Else a backfill's pauses make the heap grow, though that does not shorten them.
+    own.add("-XX:GCTimeRatio=4");
+    own.add("-Dtallymark.trim=true");
+    return withHugePages(join(own, heap));
   }
 
   /**
