@@ -1,5 +1,6 @@
 package dev.tallymark.oracle;
 
+import java.util.OptionalInt;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.rewrite.BlindedColumns;
@@ -60,9 +61,34 @@ final class Fleet implements Runner {
       }
     }
     for (Node from : nodes) {
-      nodes.stream().filter(to -> to.stage > from.stage).forEach(to -> connect(from, to));
+      nodes.stream()
+          .filter(to -> to.stage > from.stage || (findsLinks(from.stage) && to.fetchesLinks()))
+          .forEach(to -> connect(from, to));
     }
     pace = 1 + random.nextInt(2 * wires.size() + 1);
+  }
+
+  private boolean findsLinks(int stage) {
+    return plan.linkStage().equals(OptionalInt.of(stage));
+  }
+
+  /** Delivers the depots' links, and then requests and their answers until none is left. */
+  private void fetchLinks() {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Node node : nodes) {
+        if (node.fetchesLinks() || findsLinks(node.stage)) {
+          node.pump.drain();
+        }
+        for (var link : node.out.entrySet()) {
+          while ((findsLinks(node.stage) || findsLinks(link.getKey().stage))
+              && !link.getValue().isIdle()) {
+            link.getValue().step(random);
+            moved = true;
+          }
+        }
+      }
+    }
   }
 
   private void connect(Node from, Node to) {
@@ -93,6 +119,7 @@ final class Fleet implements Runner {
     for (int steps = random.nextInt(pace + 1); steps > 0 && !wires.isEmpty(); steps--) {
       wires.get(random.nextInt(wires.size())).step(random);
       Node node = nodes.get(random.nextInt(nodes.size()));
+      node.takeHeldCut();
       node.pump.sip();
       node.sealFinished();
     }
@@ -108,8 +135,9 @@ final class Fleet implements Runner {
     if (random.nextInt(8) == 0) {
       wires.forEach(Wire::repeatAll);
     }
-    // Senders come before their receivers, so one pass is enough.
+    // Senders come before their receivers, but for links, so one pass is enough.
     for (Node node : nodes) {
+      node.takeHeldCut();
       node.pump.drain();
       node.sealFinished();
       for (Wire wire : node.out.values()) {
@@ -142,6 +170,9 @@ final class Fleet implements Runner {
     Cut closes;
     Optional<Cut> announced = Optional.empty();
 
+    /** It waits for the links. */
+    Optional<Cut> held = Optional.empty();
+
     Node(int stage, int place) {
       this.stage = stage;
       this.place = place;
@@ -166,7 +197,8 @@ final class Fleet implements Runner {
         case Send.Broadcast(String relation, int to) -> send(relation, tuple, n -> n.stage == to);
         case Send.ByKey byKey -> {
           int shard = Values.shardOf(tuple.values(), byKey, shards);
-          send(byKey.relation(), tuple, n -> n.stage == byKey.stage() && n.place == shard);
+          Tuple sent = findsLinks(byKey.stage()) && stage > 0 ? tuple.withoutOrigin() : tuple;
+          send(byKey.relation(), sent, n -> n.stage == byKey.stage() && n.place == shard);
         }
       }
     }
@@ -184,7 +216,21 @@ final class Fleet implements Runner {
       Optional<Cut> finished = pump.engine().finished();
       if (finished.isPresent() && !finished.equals(announced)) {
         announced = finished;
-        out.values().forEach(wire -> wire.seal(finished.get()));
+        if (!findsLinks(stage)) {
+          out.values().forEach(wire -> wire.seal(finished.get()));
+        }
+      }
+    }
+
+    boolean fetchesLinks() {
+      return plan.fetchingStages().contains(stage);
+    }
+
+    void takeHeldCut() {
+      if (held.orElse(null) instanceof Cut cut) {
+        held = Optional.empty();
+        fetchLinks();
+        pump.engine().advance(cut);
       }
     }
 
@@ -200,7 +246,11 @@ final class Fleet implements Runner {
       for (var sender : heard.entrySet()) {
         meet = sender.getKey().getFirst() == 0 ? meet : meet.meet(sender.getValue());
       }
-      pump.engine().advance(meet);
+      if (fetchesLinks()) {
+        held = Optional.of(meet);
+      } else {
+        pump.engine().advance(meet);
+      }
     }
   }
 }

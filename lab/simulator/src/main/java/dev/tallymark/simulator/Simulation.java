@@ -84,7 +84,7 @@ public final class Simulation {
     shape = Shape.draw(dice.split(), depots);
     world.limitSteps(MAX_OTHER_STEPS + MAX_STEPS_A_DEPOT * shape.depots());
     workload =
-        new Workload(shape, dice.split(), Drills.isBlinded(seed), seed >= Workload.FIRST_LATE_SEED);
+        new Workload(shape, dice.split(), Drills.isBlinded(seed), seed);
     cluster = new Cluster(world, workload.genesis(Expiries.draw(seed, shape)));
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);

@@ -54,6 +54,9 @@ final class Workload {
   /** In runs from this seed on most programs have a lateness, and more facts come late. */
   static final long FIRST_LATE_SEED = 60_000_000;
 
+  /** In runs from this seed on most programs fetch links, and one run in four has a lateness. */
+  static final long FIRST_LINKS_SEED = 900_000_000;
+
   private static final Schema BLINDED_SCHEMA =
       Language.schema(
               new Source(
@@ -75,12 +78,14 @@ final class Workload {
   private final Dice dice;
   private final boolean blinded;
   private final boolean late;
+  private final boolean fetchesLinks;
   private final Map<String, List<List<Object>>> statics;
 
   private final Optional<String> theme;
 
-  Workload(Shape shape, Dice dice, boolean blinded, boolean late) {
-    this.late = late;
+  Workload(Shape shape, Dice dice, boolean blinded, long runSeed) {
+    fetchesLinks = runSeed >= FIRST_LINKS_SEED;
+    late = runSeed >= FIRST_LATE_SEED && (!fetchesLinks || runSeed % 4 == 0);
     this.blinded = blinded;
     this.shape = shape;
     this.dice = dice;
@@ -100,11 +105,18 @@ final class Workload {
             .filter(_ -> own.nextInt(100) < VARIANTS_PERCENT)
             .or(() -> sometimes(Variants.COUNTS, own))
             .or(() -> sometimes(Variants.KEYED, own))
+            .filter(_ -> !fetchesLinks)
+            .or(() -> linksTheme(runSeed))
             // Under a wall clock no program with a tick is taken, so such a theme would be drawn
             // for ever.
             .filter(one -> !(shape.wallClock() && one.contains("tick(")))
             // So would one that cannot be done on tokens.
             .filter(one -> !blinded || isAccepted(Variants.member(one, 6, own)));
+  }
+
+  private Optional<String> linksTheme(long runSeed) {
+    List<String> shapes = Variants.FETCHED_LINKS;
+    return Optional.of(shapes.get(Math.floorMod(runSeed, shapes.size()))).filter(_ -> fetchesLinks);
   }
 
   private boolean isAccepted(String program) {
@@ -189,7 +201,7 @@ final class Workload {
   /** One that leaves its joins, counts or selections to the shards. */
   Change.AddProgram offloaded(String name, Dice own) {
     List<String> shapes =
-        own.among(
+        fetchesLinks ? Variants.ON_DEMAND : own.among(
             List.of(
                 Variants.LOCAL_JOINS,
                 Variants.LOCAL_COUNTS,

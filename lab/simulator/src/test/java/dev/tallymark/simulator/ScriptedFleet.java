@@ -273,6 +273,12 @@ final class ScriptedFleet {
     call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);
   }
 
+  void pack(String item, String container, String depot, long at) {
+    var rows = List.of(Values.encode(List.of(item, container, depot, at)));
+    int packed = SCHEMA.streamNumber("packed");
+    call(depot, (node, done) -> node.append(packed, rows, false, done), Depot.Acked.class);
+  }
+
   void signedScan(String parcel, String depot, long at, String signer) {
     var rows = List.of(Values.encode(List.of(parcel, depot, at, "r", "arrive", 0L, signer)));
     call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);

@@ -1,5 +1,8 @@
 package dev.tallymark.tally;
 
+import java.util.HashSet;
+import java.util.OptionalInt;
+import java.util.Set;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
@@ -28,6 +31,9 @@ final class HeldAnswers {
 
   private static final long BYTES_A_TUPLE = 48;
 
+  /** A plan that fetches links is previewed once more for each step along them. */
+  private static final int MAX_LINK_STEPS = 16;
+
   private record Identity(int output, ByteBuffer values) {}
 
   private final Inquiries inquiries;
@@ -38,6 +44,11 @@ final class HeldAnswers {
   private final Consumer<Optional<Tally.Held>> done;
   private final List<List<Item.Derived>> inputs = new ArrayList<>();
   private final Map<Identity, Tally.HeldRow> rows = new LinkedHashMap<>();
+
+  private final Set<Identity> links = new HashSet<>();
+  private Map<Identity, Tally.HeldRow> rowsWithoutLinks = Map.of();
+  private int linksPreviewed;
+  private int linkSteps;
 
   HeldAnswers(
       Inquiries inquiries,
@@ -60,6 +71,9 @@ final class HeldAnswers {
   }
 
   private void ask(int stage, List<Long> closes) {
+    if (stage == firstFetchingStage()) {
+      rowsWithoutLinks = new LinkedHashMap<>(rows);
+    }
     List<Preview.Question> questions =
         inputs.stream()
             .map(
@@ -81,13 +95,19 @@ final class HeldAnswers {
     boolean complete =
         previews.stream().allMatch(Preview::complete)
             && inputs.stream().allMatch(HeldAnswers::fits);
+    int next = stage + 1;
+    if (links.size() > linksPreviewed || (!complete && stage >= firstFetchingStage())) {
+      forgetWhatLackedLinks();
+      complete &= ++linkSteps <= MAX_LINK_STEPS;
+      next = firstFetchingStage();
+    }
     // With only a part of its inputs, a later stage would count too few and negate too much.
-    if (!complete || stage == planned.plan().stages().size() - 1) {
+    if (!complete || next == planned.plan().stages().size()) {
       disclose(List.copyOf(rows.values()), complete);
       return;
     }
     ask(
-        stage + 1,
+        next,
         IntStream.range(
                 0, previews.stream().mapToInt(one -> one.closes().size()).min().orElseThrow())
             .mapToObj(
@@ -97,6 +117,21 @@ final class HeldAnswers {
                         .min()
                         .orElseThrow())
             .toList());
+  }
+
+  private int firstFetchingStage() {
+    return planned.plan().fetchingStages().stream().findFirst().orElse(Integer.MAX_VALUE);
+  }
+
+  private boolean isLinkStage(int stage) {
+    return planned.plan().linkStage().equals(OptionalInt.of(stage));
+  }
+
+  private void forgetWhatLackedLinks() {
+    int first = firstFetchingStage();
+    linksPreviewed = links.size();
+    rows.keySet().retainAll(rowsWithoutLinks.keySet());
+    inputs.forEach(all -> all.removeIf(item -> item.stage() >= first && !isLinkStage(item.stage())));
   }
 
   private void disclose(List<Tally.HeldRow> held, boolean complete) {
@@ -138,7 +173,12 @@ final class HeldAnswers {
       rows.putIfAbsent(
           new Identity(answer.output(), ByteBuffer.wrap(values)),
           new Tally.HeldRow(planned.plan().outputs().get(answer.output()), values, sent.awaits()));
-    } else {
+    } else if (isLinkStage(targetOf(item))) {
+      var request =
+          new Item.Derived(item.program(), item.stage(), item.send(), item.tuple().withoutOrigin());
+      planned.route(send, item.tuple(), shard -> inputs.get(shard).add(request));
+    } else if (!isLinkStage(item.stage())
+        || links.add(new Identity(item.send(), ByteBuffer.wrap(item.tuple().values())))) {
       planned.route(send, item.tuple(), shard -> inputs.get(shard).add(item));
     }
   }

@@ -111,6 +111,16 @@ public interface Engine {
   void receive(String relation, Tuple tuple);
 
   /**
+   * From now on it sets aside the tuples with a later stamp, and can come to rest without them. It
+   * first takes up those that it has set aside so far. So does an engine that is restored.
+   */
+  default void postponeAfter(long stamp) {}
+
+  default boolean hasPostponed() {
+    return false;
+  }
+
+  /**
    * The engine has now been given every fact and tuple that follows from this cut. Cuts need not
    * grow, since twins overtake each other: a need is met only by one cut that covers all of it, and
    * state is forgotten only along a chain of growing cuts. Before the first cut no {@code Decide}

@@ -1,5 +1,6 @@
 package dev.tallymark.engine;
 
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
@@ -12,6 +13,11 @@ import dev.tallymark.seal.Out;
  * @param need the union of the needs of the points that the derivation passed
  */
 public record Tuple(byte[] values, long stamp, Need need) {
+
+  /** For a tuple that only selects others, and so must add nothing to their stamps and needs. */
+  public Tuple withoutOrigin() {
+    return new Tuple(values, Time.NEVER, Need.NOTHING);
+  }
 
   public void write(Out out) {
     out.bytes(values).signed(stamp);

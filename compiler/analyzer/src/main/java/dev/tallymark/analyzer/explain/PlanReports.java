@@ -289,8 +289,8 @@ final class PlanReports {
     List<Table> changing =
         plan.stages().get(stage).tables().stream().filter(t -> !t.complete().isEmpty()).toList();
     if (stage > 0) {
-      for (Stage earlier : plan.stages().subList(0, stage)) {
-        for (Send send : earlier.sends()) {
+      for (Stage sender : plan.stages()) {
+        for (Send send : sender.sends()) {
           if (send instanceof Send.ByKey keyed && keyed.stage() == stage) {
             homes.put(send.relation(), destination(send, table(stage, send.relation())));
           }

@@ -70,11 +70,14 @@ final class FactColumns {
       ofOther[other.indexOf(Column.Role.CLOCK)] = 0;
       leads.put(other.name(), ofOther);
     }
-    for (Stage stage : plan.stages()) {
-      for (List<Step> stratum : stage.strata()) {
-        for (int round = 0; follow(stratum, round >= MOST_ROUNDS); round++) {
-          // Each round after the last ordinary one gives up a bound, so this ends.
-        }
+    plan.linkStage().ifPresent(last -> follow(plan.stages().get(last)));
+    plan.stages().forEach(this::follow);
+  }
+
+  private void follow(Stage stage) {
+    for (List<Step> stratum : stage.strata()) {
+      for (int round = 0; follow(stratum, round >= MOST_ROUNDS); round++) {
+        // Each round after the last ordinary one gives up a bound, so this ends.
       }
     }
   }

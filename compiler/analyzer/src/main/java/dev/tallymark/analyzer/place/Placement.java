@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import java.util.Optional;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.ir.Variables;
@@ -202,7 +203,7 @@ public final class Placement {
         AggregateBeforeExchange.apply(copies, specs, shards, names);
         copies.stream().skip(1).forEach(stage -> UnkeptSends.mark(stage, specs, names.schema()));
       }
-      List<Stage> stages = build(copies, division, specs, true);
+      List<Stage> stages = build(copy(copies), division, specs, true);
       int before = excluded.size();
       for (Arranged one : arranged) {
         if (stages.stream()
@@ -224,9 +225,28 @@ public final class Placement {
         }
       }
       if (excluded.size() == before) {
-        return stages;
+        return withFetchedLinks(copies, division, specs, shards)
+            .filter(fetching -> keepsNoMoreForEver(fetching, stages))
+            .orElse(stages);
       }
     }
+  }
+
+  private Optional<List<Stage>> withFetchedLinks(
+      List<Outline> outlines, Division division, Map<String, ArrangementSpec> specs, int shards) {
+    return FetchLinks.apply(outlines, division.ambient(), specs, new Layout.Fleet(shards, localWork), names)
+        .map(spread -> build(outlines, division, spread, true));
+  }
+
+  /** The requests for links that are kept for ever may be kept as long. */
+  private boolean keepsNoMoreForEver(List<Stage> fetching, List<Stage> gathering) {
+    return lasting(fetching) <= lasting(gathering)
+        || gathering.stream()
+            .anyMatch(
+                stage ->
+                    stage.tables().stream()
+                        .filter(table -> table.arranged().filter(it -> it.home().isPresent()).isPresent())
+                        .anyMatch(table -> keepsForEver(table.relation().name(), stage)));
   }
 
   /**

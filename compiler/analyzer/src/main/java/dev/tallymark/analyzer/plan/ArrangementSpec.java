@@ -111,6 +111,11 @@ public record ArrangementSpec(
     return new ArrangementSpec(stream, key, columns, guards, OptionalInt.of(shard), flags);
   }
 
+  /** The same rows, each on the shard that its key hashes to. */
+  public ArrangementSpec spread() {
+    return new ArrangementSpec(stream, key, columns, guards, OptionalInt.empty(), flags);
+  }
+
   /** The position of the key in a row. */
   public int keyIndex() {
     return columns.indexOf(key);

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.plan;
 
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -9,7 +11,7 @@ import java.util.List;
  * A program laid out to run. The catalog stores it, by {@link PlanCodec}, for all nodes to run.
  *
  * @param stages in a fleet, the first runs at every depot and the others on every shard, and each
- *     sends only to later ones. In one process there is just one.
+ *     sends only to later ones, but for a {@link #linkStage}. In one process there is just one.
  * @param streams the names of the streams that it reads or waits for
  * @param ticks whether it reads a tick
  * @param emptyGroups whether its stages must agree on what follows from a wait that names no depot.
@@ -38,6 +40,24 @@ public record Plan(
   /** The same plan with other stages. */
   public Plan with(List<Stage> otherStages) {
     return new Plan(schema, otherStages, outputs, streams, ticks, emptyGroups, lastValues);
+  }
+
+  /**
+   * The last stage, if it finds links in the store for earlier ones, which request them by key. Such
+   * a stage may be given a cut only when it has worked through its tuples, and every shard has
+   * answered all its requests with all the rows under that cut.
+   */
+  public OptionalInt linkStage() {
+    return fetchingStages().isEmpty() ? OptionalInt.empty() : OptionalInt.of(stages.size() - 1);
+  }
+
+  /** Those to which the {@link #linkStage} sends, in rising order. */
+  public List<Integer> fetchingStages() {
+    return stages.getLast().sends().stream()
+        .flatMap(send -> send instanceof Send.ByKey back ? Stream.of(back.stage()) : Stream.empty())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   public Plan withLastValues() {

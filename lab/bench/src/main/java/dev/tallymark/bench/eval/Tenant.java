@@ -29,15 +29,18 @@ final class Tenant implements InputOwner {
   long nanos;
   long earlierNanos;
   private long depotBytes;
+  private long passedOn;
   private boolean isAwake = true;
   private List<Due> dues = List.of();
   private final Planned planned;
+  private final List<Integer> fetchingStages;
   private final List<Engine> engines = new ArrayList<>();
 
   Tenant(String shape, Planned planned, Arrangements arrangements, ExtractRouter extracts)
       throws IOException {
     this.shape = shape;
     this.planned = planned;
+    fetchingStages = planned.plan().fetchingStages();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
       Engine.Sink sink = (send, tuple) -> pass(planned.send(stage, send), tuple);
@@ -57,7 +60,11 @@ final class Tenant implements InputOwner {
     }
     long start = SharingCosts.cpuNanos();
     if (isAwake || engines.stream().anyMatch(engine -> engine.awaits(cut))) {
-      for (Engine engine : engines) {
+      for (int stage = 1; stage <= engines.size(); stage++) {
+        Engine engine = engines.get(stage - 1);
+        if (fetchingStages.contains(stage)) {
+          fetchLinks(engine);
+        }
         engine.advance(cut);
         while (!engine.run(SLICE)) {}
       }
@@ -65,6 +72,14 @@ final class Tenant implements InputOwner {
       isAwake = false;
     }
     nanos += SharingCosts.cpuNanos() - start;
+  }
+
+  private void fetchLinks(Engine home) {
+    for (long before = -1; before != passedOn; ) {
+      before = passedOn;
+      while (!home.run(SLICE)) {}
+      while (!engines.getLast().run(SLICE)) {}
+    }
   }
 
   /** Runs what it keeps at the depots, if anything. */
@@ -93,7 +108,9 @@ final class Tenant implements InputOwner {
     answers += send instanceof Send.Answer ? 1 : 0;
     for (int stage = 1; stage <= engines.size(); stage++) {
       if (send.reaches(stage)) {
-        engines.get(stage - 1).receive(send.relation(), tuple);
+        boolean isRequest = !fetchingStages.isEmpty() && stage == engines.size();
+        engines.get(stage - 1).receive(send.relation(), isRequest ? tuple.withoutOrigin() : tuple);
+        passedOn++;
       }
     }
   }

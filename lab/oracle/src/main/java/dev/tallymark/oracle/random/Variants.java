@@ -329,6 +329,25 @@ public final class Variants {
           out(p, t) :- move{parcel: p, at: t}, !{ move{parcel: p, at: u}, t < u, u <= t + # },
                        !{ inside(p, c, f, l), t - 9 <= f, scan{parcel: c, at: u}, l <= u, u <= t + 2 }.""");
 
+  /** Recursions that start from a few facts, and so fetch their links from the shards. */
+  public static final List<String> FETCHED_LINKS =
+      List.of(
+          """
+          .decl around(c: symbol)
+          around(c) :- pack{container: c, depot: "d000", at: t}, t >= #.
+          around(o) :- around(c), pack{item: c, container: o}.
+          out(c, t) :- around(c), scan{parcel: c, at: t}.""",
+          """
+          .decl aboard(p: symbol, t: time)
+          aboard(p, t) :- scan{parcel: p, depot: "d001", at: t}.
+          aboard(p, u) :- aboard(c, t), pack{item: p, container: c, at: u}, t - # <= u, u <= t + 2.
+          out(p, t) :- aboard(p, t).""",
+          """
+          .decl inside(p: symbol, c: symbol, f: time, l: time)
+          inside(p, p, t, t) :- move{parcel: p, depot: "d000", at: t}.
+          inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 9.
+          out(p, t) :- inside(p, p, t, t), !{ inside(_, c, f, l), c != p, t <= f, f < l, l <= t + 3 + # }.""");
+
   /** Streaming counts and recursions that never leave one parcel, and what may be built on them. */
   public static final List<String> KEYED =
       List.of(

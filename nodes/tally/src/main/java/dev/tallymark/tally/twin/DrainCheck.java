@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.storage.block.Hashes;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -42,6 +43,16 @@ public record DrainCheck(
     }
   }
 
+  /** The same for the checks of all stages and shards that one drain makes. */
+  long identity() {
+    byte[] logs = writeLengths(new Out()).toBytes();
+    return Hashes.of(program, logs, 0, logs.length);
+  }
+
+  private Out writeLengths(Out out) {
+    return out.list(lengths.entrySet(), (log, o) -> o.text(log.getKey()).natural(log.getValue()));
+  }
+
   /** Whether the twin has been given those inputs, and the program has worked through them. */
   boolean isMetBy(Frontier frontier, Inbox inbox, Evaluations evaluations) {
     if (evaluations.atRest(program).isEmpty()
@@ -65,8 +76,7 @@ public record DrainCheck(
 
   public Out write(Out out) {
     closes.write(out.natural(program).natural(stage));
-    return out.list(lengths.entrySet(), (log, o) -> o.text(log.getKey()).natural(log.getValue()))
-        .list(sent, Place::write);
+    return writeLengths(out).list(sent, Place::write);
   }
 
   public static DrainCheck read(In in) {

@@ -363,7 +363,11 @@ final class Evaluation implements InputOwner {
     long before = ceiling;
     ceiling = readWindow.ceiling();
     if (ceiling != before) {
-      stages.values().forEach(stage -> stage.readUpTo(ceiling));
+      // Earlier stages wait for the links, so those are never left in the store.
+      stages
+          .headMap(planned.plan().linkStage().orElse(Integer.MAX_VALUE))
+          .values()
+          .forEach(stage -> stage.readUpTo(ceiling));
     }
     return ceiling > before;
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.Cut;
@@ -82,6 +83,11 @@ final class Neighbours {
     }
     return Collections.max(
         before.combine(after, (then, since) -> newsOf(then, since, present)).values());
+  }
+
+  /** What a twin that has been heard stated last. */
+  Finished lastOf(TwinName twin) {
+    return requireNonNull(heard.get(twin)).statement;
   }
 
   private News newsOf(StageCuts before, StageCuts after, Present present) {

@@ -1,5 +1,8 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.tally.links.LinkReceipt;
+import dev.tallymark.seal.Out;
+import java.util.Optional;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Roster;
@@ -29,6 +32,8 @@ final class Statements {
   private ProgramSet staged = ProgramSet.NONE;
   private int deepest = 1;
   private Mostly<StageCuts> finished = new Mostly<>(StageCuts.NONE);
+
+  private Optional<LinkReceipt> receipt = Optional.empty();
 
   Statements(Roster founders) {
     this.founders = founders;
@@ -69,7 +74,8 @@ final class Statements {
   }
 
   /** All that follows from these cuts has left the engines. */
-  void finish(Mostly<StageCuts> cuts) {
+  void finish(Mostly<StageCuts> cuts, Optional<LinkReceipt> forLinks) {
+    receipt = forLinks;
     finished = cuts;
   }
 
@@ -98,7 +104,9 @@ final class Statements {
               StageCuts own = finished.of(program);
               return own.agreesThrough(gauges.get(program).lastStage() - 1, usual) ? null : own;
             });
-    return new Finished(staged, cuts).encode(deepest - 1, founders);
+    Out all = new Out().raw(new Finished(staged, cuts).encode(deepest - 1, founders));
+    receipt.ifPresent(forLinks -> forLinks.write(all));
+    return all.toBytes();
   }
 
   /** {@code limits} are for the programs whose answers are held back. */

@@ -96,6 +96,7 @@ public final class Twin {
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
+  private final LinkFetches links;
   private final Outboxes outboxes;
   private final Notary notary;
   private final DisclosureQueue undisclosed;
@@ -197,6 +198,7 @@ public final class Twin {
             closesByClock,
             () -> turn.within(0),
             sender -> leaving.add(() -> sender.sendOn(this::send)));
+    links = new LinkFetches(host, shard, fleet.shards().size(), evaluations);
     this.disclosureLimits = disclosureLimits;
     undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
     diskRoom = new DiskRoom(host, place.lane(), evaluations);
@@ -448,8 +450,8 @@ public final class Twin {
    * @param mayHold whether they may lack answers that it holds back, if it says how late those are
    */
   public Optional<DrainCheck.Met> check(DrainCheck check, boolean mayHold) {
-    boolean met = check.isMetBy(frontier, inbox, evaluations);
-    if (!leaving.isEmpty() || !evaluations.areAtRest()) {
+    boolean met = check.isMetBy(frontier, inbox, evaluations) && links.meets(check);
+    if (!leaving.isEmpty() || !evaluations.areAtRest() || links.owesReceipt() || links.owesCuts()) {
       turn.within(0);
     }
     if (!met || !leaving.isEmpty()) {
@@ -550,6 +552,12 @@ public final class Twin {
       checkpoints.touch();
       reorder();
     }
+    if (links.owesReceipt()) {
+      evaluations.noteChange();
+    }
+    if (!cutSchedule.isOwed() && links.owesCuts()) {
+      moved(false);
+    }
     state(more);
     if (atRest && !cutSchedule.isOwed()) {
       frontier.traceDecided();
@@ -573,7 +581,7 @@ public final class Twin {
   private void makeCuts() {
     long start = now();
     frontier.remarks().suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
-    var inputs = neighbours.inputs(frontier.cuts().current());
+    var inputs = links.admit(neighbours.inputs(frontier.cuts().current()));
     // What only other shards have moved covers no further row.
     if (frontier.cuts().areNew()) {
       upkeep.poll(evaluations.all().size());
@@ -592,7 +600,7 @@ public final class Twin {
 
   private void send(Planned planned, Item.Derived item) {
     if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
-      outboxes.route(planned, item);
+      outboxes.route(planned, links.sending(planned, item));
     } else if (!isBeforeStart(planned, item.tuple())
         && planned.program().tenure().includes(item.tuple().stamp())) {
       notary.add(item);
@@ -655,7 +663,7 @@ public final class Twin {
   }
 
   private void restate() {
-    statements.finish(evaluations.finished());
+    statements.finish(evaluations.finished(), links.receipt());
     statings.done(now(), statements.restMillis());
     outboxes.word(
         statements.toAnswers(
@@ -672,6 +680,7 @@ public final class Twin {
     caughtUp &= running.without(programs).isEmpty();
     statements.follow(running, id -> evaluations.get(id).orElseThrow().gauge());
     neighbours.follow(statements.staged(), statements.deepest());
+    links.follow(running);
     programs = running;
     frontier.follow(fleet, programs, evaluations.reigns());
     boolean wasIdle = isIdle;
@@ -934,7 +943,13 @@ public final class Twin {
 
     @Override
     public void sealed(int sender, String node, In statement) {
-      switch (neighbours.sealed(new TwinName(sender, node), statement)) {
+      var twin = new TwinName(sender, node);
+      Neighbours.News news = neighbours.sealed(twin, statement);
+      links.heard(twin, neighbours.lastOf(twin), statement);
+      if (links.owesReceipt() || links.owesCuts()) {
+        turn.within(0);
+      }
+      switch (news) {
         case NONE -> {}
         case HISTORY -> frontier.cuts().moved(true);
         case LIVE -> Twin.this.moved(false);

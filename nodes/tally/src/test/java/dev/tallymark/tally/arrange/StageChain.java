@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import java.util.OptionalInt;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -43,6 +44,7 @@ final class StageChain implements InputOwner {
   private Optional<Cut> depots = Optional.empty();
 
   private boolean hasCeilings;
+  private long passedOn;
   private final Map<Integer, Long> ceilings = new HashMap<>();
 
   /** {@code saved} is empty for a new one. */
@@ -76,7 +78,9 @@ final class StageChain implements InputOwner {
     }
     for (int stage = 1; stage <= engines.size(); stage++) {
       if (send.reaches(stage)) {
-        engines.get(stage - 1).receive(send.relation(), tuple);
+        boolean isRequest = planned.plan().linkStage().equals(OptionalInt.of(stage));
+        engines.get(stage - 1).receive(send.relation(), isRequest ? tuple.withoutOrigin() : tuple);
+        passedOn++;
         resting.set(stage - 1, false);
       }
     }
@@ -97,6 +101,9 @@ final class StageChain implements InputOwner {
     for (int i = 0; i < engines.size(); i++) {
       Engine engine = engines.get(i);
       Optional<Cut> cut = Optional.ofNullable(cut(i + 1));
+      if (planned.plan().fetchingStages().contains(i + 1) && !cut.equals(given.get(i))) {
+        fetchLinks(engine);
+      }
       boolean asleep = resting.get(i);
       if (cut.isPresent()
           && !cut.equals(given.get(i))
@@ -121,7 +128,16 @@ final class StageChain implements InputOwner {
       resting.set(i, resting.get(i) && !owed);
       done &= resting.get(i);
     }
-    return done;
+    // A link may have woken an earlier stage.
+    return done && isAtRest();
+  }
+
+  private void fetchLinks(Engine home) {
+    for (long before = -1; before != passedOn; ) {
+      before = passedOn;
+      while (!home.run(1_000)) {}
+      while (!engines.getLast().run(1_000)) {}
+    }
   }
 
   private boolean stopsAtCeiling(int i) {

@@ -233,6 +233,11 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
     return close == Time.NEVER ? close : Saturating.add(close, 1);
   }
 
+  /** No row that its arrangement has now is later than this. */
+  public final long greatestClock() {
+    return table().arrangement().greatestClock();
+  }
+
   final ArrangedTable table() {
     return table;
   }

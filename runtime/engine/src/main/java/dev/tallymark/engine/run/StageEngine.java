@@ -81,6 +81,7 @@ public final class StageEngine implements Engine {
   private final @Nullable Port[] streams;
   private final Map<String, Port> received = new HashMap<>();
   private final List<Ticker> tickers = new ArrayList<>();
+  private final PostponedTuples postponed = new PostponedTuples();
   private ArrayDeque<Input> inbox = new ArrayDeque<>();
   private int longestInbox;
   private long inboxBytes;
@@ -217,6 +218,22 @@ public final class StageEngine implements Engine {
 
   @Override
   public void receive(String relation, Tuple tuple) {
+    if (!postponed.offer(relation, tuple)) {
+      enqueue(relation, tuple);
+    }
+  }
+
+  @Override
+  public void postponeAfter(long stamp) {
+    postponed.release(this::enqueue, stamp);
+  }
+
+  @Override
+  public boolean hasPostponed() {
+    return postponed.bytes() > 0;
+  }
+
+  private void enqueue(String relation, Tuple tuple) {
     inbox.add(new Received(requireNonNull(received.get(relation), relation), tuple));
     inboxBytes += tuple.values().length;
   }
@@ -522,6 +539,7 @@ public final class StageEngine implements Engine {
     var header = new Out().natural(machine.undefined());
     tickers.forEach(ticker -> header.signed(ticker.next()));
     SavedCuts.write(Arrays.asList(finished, cuts.deciding, cuts.chain, rival), header);
+    postponed.write(header);
     var changing = new Snapshot(header, circuit.changing, codec, pseudonymized != null, base);
     return savesFixed
         ? new FixedFirstSaving(
@@ -567,6 +585,7 @@ public final class StageEngine implements Engine {
       decideUnder(deciding);
       circuit.agenda.drain(Integer.MAX_VALUE);
     }
+    PostponedTuples.read(header, this::enqueue);
   }
 
   @Override
@@ -605,7 +624,7 @@ public final class StageEngine implements Engine {
 
   @Override
   public long queuedBytes() {
-    return inboxBytes + (long) INPUT_BYTES * inbox.size();
+    return inboxBytes + (long) INPUT_BYTES * inbox.size() + postponed.bytes();
   }
 
   @Override
