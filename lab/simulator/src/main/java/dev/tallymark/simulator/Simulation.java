@@ -674,6 +674,13 @@ public final class Simulation {
           0,
           () -> judges.stream().filter(Simulation::isStranded).map(Judge::program));
       await("every tally node is a copy again", 0, cluster.copies()::notWhole);
+      await(
+          "a stranded program goes on or is removed, while the catalog has its quorum",
+          0,
+          () ->
+              judges.stream()
+                  .filter(Judge::mayHaveLostAnswers)
+                  .flatMap(judge -> judge.strandedRuns().stream()));
       silent.get().begin();
     }
     long through = shape.wallClock() ? world.wallMillis() : Workload.LAST + dice.between(1, 5);
