@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 final class BusyThreads {
   private final List<Runnable> putOff = new ArrayList<>();
   private Predicate<String> busy = _ -> false;
+  private long leastDelayMillis;
 
   /** The threads are known by their purposes. Running the result frees them. */
   Runnable occupy(Predicate<String> purposes) {
@@ -20,6 +21,11 @@ final class BusyThreads {
       putOff.forEach(Runnable::run);
       putOff.clear();
     };
+  }
+
+  /** From now on, no task of a further thread runs sooner than this after it was asked for. */
+  void slowDown(long millis) {
+    leastDelayMillis = millis;
   }
 
   Host in(Host host) {
@@ -65,7 +71,7 @@ final class BusyThreads {
     @Override
     public void after(long millis, Runnable task) {
       clock.after(
-          millis,
+          Math.max(millis, leastDelayMillis),
           () -> {
             if (busy.test(purpose)) {
               putOff.add(() -> after(0, task));

@@ -81,6 +81,24 @@ class SavedProgramsTest {
     assertThat(files("t0").names()).isNotEmpty().doesNotContainAnyElementsOf(before);
   }
 
+  @Test
+  void manySourcesAreWrittenOnceAndReadAtARestart() {
+    String padded = ScriptedFleet.QUIET + "// padding\n".repeat(4_000);
+    IntStream.range(0, 30).forEach(i -> fleet.deploy("padded" + i, padded));
+    fleet.world.run(30_000);
+    List<FakeFiles.Name> planFiles = files("t0").names();
+    assertThat(planFiles).hasSize(1);
+
+    Deployment missing = deployAndSave();
+    scanOneMore();
+    assertThat(files("t0").names()).containsAll(planFiles);
+
+    fleet.tally("t1").crash();
+    fleet.tally("t0").powerCut();
+    fleet.tally("t0").start();
+    assertAllAreMissing(missing);
+  }
+
   private Deployment deployAndSave() {
     Deployment missing = fleet.deploy("missing", ScriptedFleet.unarrangedMissing());
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.copy;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
 import dev.tallymark.node.Host;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
@@ -25,6 +27,11 @@ public final class TwinFiles {
 
   private static final long SHORTEST_SCRUB_MILLIS = 10_000;
   private static final long LONGEST_SCRUB_MILLIS = 3_600_000;
+
+  /** A twin does not count as a copy until its files are checked, so several threads do that. */
+  private static final int CHECKING_THREADS = 4;
+
+  private static final long LEAST_SHARE_BYTES = 256 << 20;
 
   private final Host host;
   private final FileStore folder;
@@ -78,11 +85,22 @@ public final class TwinFiles {
   }
 
   public void checkAll() {
-    List<StoredFile> all = expected();
-    if (!all.isEmpty()) {
+    for (List<StoredFile> share : sharesOf(expected())) {
       urgentChecks++;
-      check(all, () -> urgentChecks--);
+      check(share, () -> urgentChecks--);
     }
+  }
+
+  /** Of about equal size, one for each thread that is worth starting. */
+  static List<List<StoredFile>> sharesOf(List<StoredFile> files) {
+    long shareBytes = Math.max(LEAST_SHARE_BYTES, StoredFile.bytesOf(files) / CHECKING_THREADS + 1);
+    var shares = new TreeMap<Long, List<StoredFile>>();
+    long before = 0;
+    for (StoredFile file : files) {
+      shares.computeIfAbsent(before / shareBytes, _ -> new ArrayList<>()).add(file);
+      before += file.bytes();
+    }
+    return List.copyOf(shares.values());
   }
 
   /** Checks what a peer could not copy. The twin goes on meanwhile. */

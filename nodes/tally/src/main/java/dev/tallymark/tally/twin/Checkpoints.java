@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Saves a twin in short steps, while it goes on working.
  *
- * <p>What the twin has been given is noted first, each program is saved when it is next at rest,
+ * <p>What the twin has been given is noted first, each program is saved when it is next at rest or has been paused,
  * then the rows are written to files and synced, and what the twin has sent is noted last. So no
  * claim is newer than the state behind it, and no state is newer than the outboxes (I4). After a
  * restart, what came in between comes again, as a repeat.
@@ -75,6 +76,9 @@ final class Checkpoints {
   /** The time between checkpoints, as a multiple of the work that the last one was. */
   private static final long CHECKPOINT_REST = 50;
 
+  /** A program that has had no rest for this part of the patience is paused. */
+  private static final int PAUSE_DIVISOR = 10;
+
   /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
   private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
 
@@ -114,6 +118,7 @@ final class Checkpoints {
   /** No program may be saved after these, or its cut could be ahead of them. */
   private @Nullable RowSave rows;
 
+  private Optional<PlanFile> planFile = Optional.empty();
   private long spentMillis;
 
   private long syncedBytes;
@@ -163,7 +168,7 @@ final class Checkpoints {
           places.list(StaticTable.Rows::read).forEach(statics::learn);
           var given = new In(places.bytes());
 
-          List<Long> leftOut = evaluations.restore(sections, store.files().folder());
+          List<Long> leftOut = evaluations.restore(sections, store.files().folder(), file -> planFile = Optional.of(file));
           room.saved(
               evaluations.all().stream().mapToLong(Evaluation::savedBytes).sum(),
               evaluations.all().stream().mapToLong(Evaluation::ownBytes).sum());
@@ -200,6 +205,7 @@ final class Checkpoints {
   Set<StoredFile> filesInUse() {
     var files = new LinkedHashSet<>(evaluations.arrangements().files());
     evaluations.all().forEach(one -> files.addAll(one.savedFiles()));
+    planFile.map(PlanFile::file).ifPresent(files::add);
     if (saving != null) {
       saving.programs.files().forEach(files::add);
     }
@@ -264,7 +270,7 @@ final class Checkpoints {
       return;
     }
     if ((now() < putOffUntil && !mustBegin && !mustEnd) || places.isLent()) {
-      step.within(Math.min(1_000, CHECKPOINT_MILLIS));
+      tryLater();
       return;
     }
     if (saving != null) {
@@ -272,7 +278,7 @@ final class Checkpoints {
     }
     if ((saving != null || unsaved) && !hasRoom()) {
       places.makeRoom();
-      step.within(Math.min(1_000, CHECKPOINT_MILLIS));
+      tryLater();
       return;
     }
     if (saving == null && unsaved) {
@@ -292,11 +298,14 @@ final class Checkpoints {
         !saving.programs.isWriting()
             && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
             && !places.mustSaveAll();
-    if (saving.programs.left().stream()
-        .allMatch(one -> impatient && evaluations.strains(one.program().id()))) {
+    if (saving.programs.left().stream().allMatch(one -> impatient && mayBeLeftOut(one))) {
+      saving.programs.endPauses();
       saveRowsAndFinish(saving);
     } else {
       rows = null;
+      if (now() - saving.since >= CHECKPOINT_PATIENCE_MILLIS / PAUSE_DIVISOR) {
+        saving.programs.pauseTheAwake();
+      }
       long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
       step.within(
           mustBegin
@@ -306,6 +315,18 @@ final class Checkpoints {
               ? 1 + (now() - start)
               : 1_000 - intoSecond);
     }
+  }
+
+  private void tryLater() {
+    if (saving != null) {
+      saving.programs.endPauses();
+    }
+    step.within(Math.min(1_000, CHECKPOINT_MILLIS));
+  }
+
+  /** Depots can send everything again, but other shards trim what this checkpoint claims (I4). */
+  private boolean mayBeLeftOut(Evaluation unsaved) {
+    return evaluations.strains(unsaved.program().id()) && unsaved.gauge().lastStage() == 1;
   }
 
   /**
@@ -320,10 +341,11 @@ final class Checkpoints {
 
   private void saveRowsAndFinish(Saving current) {
     if (rows == null) {
+      planFile = PlanFile.covering(current.programs.saved(), planFile, store.files().folder());
       rows =
           new RowSave(
               evaluations.arrangements(),
-              current.programs.files(),
+Stream.concat(current.programs.files(), planFile.map(PlanFile::file).stream()),
               store.files().folder(),
               () -> step.within(0));
     }
@@ -390,7 +412,7 @@ final class Checkpoints {
     all.bytes(saving.given);
     places.writeSent(all);
     byte[] programs =
-        evaluations.describe(saving.version, saves.saved(), left, saves.gone(), rows.manifests());
+        evaluations.describe(saving.version, saves.saved(), left, saves.gone(), rows.manifests(), planFile);
     if (evaluations.hasPackedAnswers()) {
       saving.draft.add(evaluations::writePackedAnswers);
     }

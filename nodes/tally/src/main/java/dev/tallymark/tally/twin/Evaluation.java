@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Send;
@@ -87,6 +88,11 @@ final class Evaluation implements InputOwner {
   private long savedBytes;
   private boolean hasWorkedSinceSave = true;
 
+  /** Not null while it is to pause for a checkpoint. */
+  private @Nullable List<Item.Derived> takenInPause;
+
+  private boolean isPaused;
+
   private record SavedStage(Engine.Restoring engine, Consumer<Engine> add) {}
 
   /**
@@ -172,6 +178,7 @@ final class Evaluation implements InputOwner {
   /** Its memory is about to count as free, though a checkpoint or a cohort may still name it. */
   void discardEngines() {
     stages.clear();
+    takenInPause = null;
   }
 
   Deployment program() {
@@ -190,6 +197,10 @@ final class Evaluation implements InputOwner {
   }
 
   void take(Item.Derived item) {
+    if (takenInPause != null) {
+      takenInPause.add(item);
+      return;
+    }
     Send send = planned.send(item.stage(), item.send());
     count(item.tuple().values());
     if (item.stage() == 0) {
@@ -212,6 +223,7 @@ final class Evaluation implements InputOwner {
   }
 
   private void count(byte[] values) {
+    isPaused = false;
     // It is awake for as long as it has a backlog.
     if (backlog++ == 0) {
       wake();
@@ -332,12 +344,16 @@ final class Evaluation implements InputOwner {
         arranged.useBatch(arrangements.batchOf(worker));
       }
       Cut before = stage.finished();
-      done &= stage.work(leash, cuts.at(entry.getKey()), mustYield);
+      done &= stage.work(leash, takenInPause == null ? cuts.at(entry.getKey()) : null, mustYield);
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || leash.work() >= weighAt) {
       weigh();
       weighAt = leash.work() + WORK_A_WEIGHING;
+    }
+    if (takenInPause != null) {
+      isPaused = done;
+      done = false;
     }
     if (done) {
       leash.waitsWith(pendingCandidates());
@@ -354,6 +370,32 @@ final class Evaluation implements InputOwner {
     return done;
   }
 
+  /**
+   * For one that is awake: it takes on no further cut, row or shard's tuple, and so its engines come
+   * to rest. It stays awake meanwhile, so nobody takes it to have finished what it was given.
+   */
+  void pause() {
+    if (takenInPause == null) {
+      takenInPause = new ArrayList<>();
+      var _ = applyCeiling();
+    }
+  }
+
+  /** Whether its engines have come to rest since {@link #pause}. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  /** The tuples of the pause came after the checkpoint began, so a restart gets them again (I4). */
+  void endPause() {
+    if (takenInPause instanceof List<Item.Derived> taken) {
+      takenInPause = null;
+      isPaused = false;
+      var _ = applyCeiling();
+      taken.forEach(this::take);
+    }
+  }
+
   ReadWindow readWindow() {
     return readWindow;
   }
@@ -361,7 +403,7 @@ final class Evaluation implements InputOwner {
   /** Gives its engines the ceiling of its {@link #readWindow}, and says whether that has risen. */
   boolean applyCeiling() {
     long before = ceiling;
-    ceiling = readWindow.ceiling();
+    ceiling = takenInPause == null ? readWindow.ceiling() : Time.NEVER;
     if (ceiling != before) {
       // Earlier stages wait for the links, so those are never left in the store.
       stages

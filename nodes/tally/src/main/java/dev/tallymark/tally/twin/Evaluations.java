@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.tally.checkpoint.PlanFile;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Engine;
@@ -380,7 +382,7 @@ final class Evaluations {
    * @param backedUp the programs that must wait until some of their answers have been disclosed
    */
   boolean work(boolean crowded, LongPredicate backedUp) {
-    LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program);
+    LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program) && !requireNonNull(running.get(program)).isPaused();
     boolean isBrief = arePassingOnAClose();
     if (!isBrief && awake.leavesWorkersIdle()) {
       awake.help(() -> arrangements.siftAhead(awake.all().toList()));
@@ -475,7 +477,11 @@ final class Evaluations {
         .sum();
   }
 
-  /** Only a program at rest can be saved. */
+  /** Only a program that is at rest or has paused can be saved. */
+  Optional<Evaluation> savable(long program) {
+    return atRest(program).or(() -> get(program).filter(Evaluation::isPaused));
+  }
+
   Optional<Evaluation> atRest(long program) {
     return awake.has(program) ? Optional.empty() : get(program);
   }
@@ -486,7 +492,8 @@ final class Evaluations {
       List<Deployment> saved,
       List<Deployment> leftOut,
       List<Long> gone,
-      byte[] rows) {
+      byte[] rows,
+      Optional<PlanFile> planFile) {
     // One that was suspended since it was saved gets another try.
     var stopped = new TreeMap<>(suspended);
     saved.forEach(program -> stopped.remove(program.id()));
@@ -494,13 +501,14 @@ final class Evaluations {
     // again.
     gone.forEach(
         program -> stopped.putIfAbsent(program, new Suspended(program, "it has been removed")));
-    return new Out()
+    Out section = new Out()
         .natural(asOfVersion)
-        .list(saved, Deployment::write)
+        .list(planFile.map(file -> file.lacking(saved)).orElse(saved), Deployment::write)
         .list(stopped.values(), Suspended::write)
         .list(leftOut, Deployment::write)
-        .bytes(rows)
-        .toBytes();
+        .bytes(rows);
+    planFile.ifPresent(file -> file.write(saved, section));
+    return section.toBytes();
   }
 
   /** Whether a checkpoint must end with the section of {@link #writePackedAnswers}. */
@@ -546,14 +554,16 @@ final class Evaluations {
   }
 
   /** Returns the programs that were left out, and start afresh. */
-  List<Long> restore(Iterator<InputStream> sections, FileStore folder) throws IOException {
+  List<Long> restore(Iterator<InputStream> sections, FileStore folder, Consumer<PlanFile> planFile) throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
-    List<Deployment> saved = in.list(Deployment::read);
+    List<Deployment> inline = in.list(Deployment::read);
     in.list(Suspended::read).forEach(one -> suspended.put(one.program(), one));
     List<Deployment> leftOut = in.list(Deployment::read);
     arrangements.restore(new In(in.bytes()));
-    for (Deployment program : saved) {
+    PlanFile.Restored saved = PlanFile.restore(inline, in, folder);
+    saved.file().ifPresent(planFile);
+    for (Deployment program : saved.programs()) {
       var own = new ArrayList<StageLayers.Section>();
       for (int left = shardStagesOf(program); left > 0; left--) {
         own.add(StageLayers.read(sections.next(), folder));

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Deployment;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The programs of one checkpoint. Each is saved when it is next at rest, on any worker. */
+/** The programs of one checkpoint. Each is saved when it rests or has paused, on any worker. */
 final class ProgramSaves {
   /** Thousands of small programs are saved in at least so many steps. */
   private static final int STEPS = 50;
@@ -106,7 +107,7 @@ final class ProgramSaves {
     Stream<Evaluation> resting =
         left.keySet().stream()
             .filter(program -> !isWriting(program))
-            .flatMap(program -> evaluations.atRest(program).stream())
+            .flatMap(program -> evaluations.savable(program).stream())
             .limit(writing.size() < workers.count() ? 1 + evaluations.all().size() / STEPS : 0);
     List<Evaluation> chosen = Stream.concat(begun, resting).toList();
     List<Optional<ProgramSave>> saves =
@@ -120,7 +121,19 @@ final class ProgramSaves {
     saves.stream().flatMap(Optional::stream).forEach(this::file);
   }
 
+  /** For those that have had no rest so far. */
+  void pauseTheAwake() {
+    left.values().stream()
+        .filter(one -> !one.isAtRest() && !isWriting(one.program().id()))
+        .forEach(Evaluation::pause);
+  }
+
+  void endPauses() {
+    left.values().forEach(Evaluation::endPause);
+  }
+
   void abandon() {
+    endPauses();
     writing.forEach((program, save) -> save.abandon(isRunning(program)));
     writing.clear();
   }
@@ -137,6 +150,7 @@ final class ProgramSaves {
 
   private void file(ProgramSave save) {
     long program = save.program().id();
+    requireNonNull(left.get(program)).endPause();
     if (!save.hasEnded()) {
       writing.put(program, save);
       return;

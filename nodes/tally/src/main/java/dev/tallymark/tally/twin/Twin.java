@@ -516,6 +516,7 @@ public final class Twin {
     if (!restored.leftOut().isEmpty()) {
       // All that they were sent must come again. To the others it is a repeat.
       frontier.rewind(restored.leftOut());
+      // Only checkpoints of store formats up to 6 leave such programs out.
       lacks.loseIfFedByShards(restored.leftOut(), "it was too busy to be saved");
     }
     // What was read may not be durable yet: it may be a copy, or have outlived only its process.
