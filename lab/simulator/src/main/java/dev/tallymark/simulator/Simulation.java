@@ -83,8 +83,7 @@ public final class Simulation {
     dice = new Dice(world.random());
     shape = Shape.draw(dice.split(), depots);
     world.limitSteps(MAX_OTHER_STEPS + MAX_STEPS_A_DEPOT * shape.depots());
-    workload =
-        new Workload(shape, dice.split(), Drills.isBlinded(seed), seed);
+    workload = new Workload(shape, dice.split(), Drills.isBlinded(seed), seed);
     cluster = new Cluster(world, workload.genesis(Expiries.draw(seed, shape)));
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);

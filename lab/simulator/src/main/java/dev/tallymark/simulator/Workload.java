@@ -201,13 +201,15 @@ final class Workload {
   /** One that leaves its joins, counts or selections to the shards. */
   Change.AddProgram offloaded(String name, Dice own) {
     List<String> shapes =
-        fetchesLinks ? Variants.ON_DEMAND : own.among(
-            List.of(
-                Variants.LOCAL_JOINS,
-                Variants.LOCAL_COUNTS,
-                Variants.BY_KEYS,
-                Variants.SUMMARIES,
-                Variants.TOTALS));
+        fetchesLinks
+            ? Variants.ON_DEMAND
+            : own.among(
+                List.of(
+                    Variants.LOCAL_JOINS,
+                    Variants.LOCAL_COUNTS,
+                    Variants.BY_KEYS,
+                    Variants.SUMMARIES,
+                    Variants.TOTALS));
     LocalWork where =
         own.percent(30) || List.of(Variants.SUMMARIES, Variants.TOTALS).contains(shapes)
             ? LocalWork.ALL_ON_SHARDS

@@ -1,32 +1,33 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.oracle.random.Variants;
-import java.util.OptionalInt;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.oracle.random.Variants;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tallymark.simulator.ScriptedFleet.HOUR;
-import dev.tallymark.analyzer.plan.Plan;
 
 /** Recursions whose links stay on the shards that own their keys. */
 class FetchedLinksTest {
@@ -41,7 +42,8 @@ class FetchedLinksTest {
       around(o) :- around(c), packed{item: c, container: o}.
       """;
 
-  private static final String MISSING = ScriptedFleet.example("../benchmark/missing_unless_contained");
+  private static final String MISSING =
+      ScriptedFleet.example("../benchmark/missing_unless_contained");
 
   private ScriptedFleet fleet = ScriptedFleet.blinded(2, 3, SHARDS);
 
@@ -119,7 +121,8 @@ class FetchedLinksTest {
       var rows = List.of(Values.encode(List.of("item", "box" + box, "d000", 3 * HOUR)));
       int packed = ScriptedFleet.SCHEMA.streamNumber("packed");
       fleet.world.after(
-          10L * box, () -> fleet.member("d000-a").call(node -> node.append(packed, rows, false, _ -> {})));
+          10L * box,
+          () -> fleet.member("d000-a").call(node -> node.append(packed, rows, false, _ -> {})));
     }
     fleet.world.run(1_000);
     fleet.close(2 * HOUR, "d000", "d001");
@@ -167,7 +170,8 @@ class FetchedLinksTest {
         .call(
             node ->
                 node.questions()
-                    .pollDepots(logs -> node.questions().drain(around, stages, logs, false, drained::add)));
+                    .pollDepots(
+                        logs -> node.questions().drain(around, stages, logs, false, drained::add)));
 
     assertThat(fleet.world.runUntil(() -> !drained.isEmpty(), 30_000)).isTrue();
     // Answers are read once they are synced.
@@ -179,7 +183,11 @@ class FetchedLinksTest {
   void everyPromiseIsKeptInSeededRuns() throws InterruptedException {
     Campaign campaign =
         Campaign.run(
-            Workload.FIRST_LINKS_SEED, Integer.getInteger("links.seeds", 30), OptionalInt.empty(), 4, _ -> {});
+            Workload.FIRST_LINKS_SEED,
+            Integer.getInteger("links.seeds", 30),
+            OptionalInt.empty(),
+            4,
+            _ -> {});
     assertThat(campaign.failures())
         .extracting(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow())
         .isEmpty();
@@ -189,7 +197,10 @@ class FetchedLinksTest {
   void theProgramsOfThoseRunsFetchLinks() {
     for (String shape : Variants.FETCHED_LINKS) {
       var source = new Source("links", Variants.member(shape, 6, new SplittableRandom(1)));
-      assertThat(Compiler.compile(Workload.SCHEMA, source, new Layout.Fleet(SHARDS)).orElseThrow().linkStage())
+      assertThat(
+              Compiler.compile(Workload.SCHEMA, source, new Layout.Fleet(SHARDS))
+                  .orElseThrow()
+                  .linkStage())
           .as(shape)
           .isPresent();
     }

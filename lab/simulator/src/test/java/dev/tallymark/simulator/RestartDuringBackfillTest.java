@@ -1,5 +1,8 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
@@ -8,8 +11,6 @@ import dev.tallymark.tally.TallyNode;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 
 /** A program with two stages on the shards works for a long time without a rest. */
 class RestartDuringBackfillTest {
@@ -34,7 +35,10 @@ class RestartDuringBackfillTest {
     for (int hour = 1; hour <= HOURS; hour++) {
       String suffix = " at " + hour;
       fleet.scans(
-          LongStream.range(0, PARCELS).mapToObj(i -> i + suffix).toList(), "d000", hour * HOUR, "arrive");
+          LongStream.range(0, PARCELS).mapToObj(i -> i + suffix).toList(),
+          "d000",
+          hour * HOUR,
+          "arrive");
     }
     fleet.close((HOURS + 2) * HOUR, "d000");
     fleet.busyThreads.slowDown(500);
@@ -54,7 +58,9 @@ class RestartDuringBackfillTest {
     assertThat(fleet.catalog.fleet().programs()).containsEntry("hourly", hourly);
     assertThat(fleet.answers("t0", hourly))
         .containsExactlyInAnyOrderElementsOf(
-            LongStream.rangeClosed(1, HOURS).mapToObj(hour -> List.<Object>of(hour * HOUR, PARCELS)).toList());
+            LongStream.rangeClosed(1, HOURS)
+                .mapToObj(hour -> List.<Object>of(hour * HOUR, PARCELS))
+                .toList());
   }
 
   private static boolean isOfCheckpoint(Batch batch) {

@@ -1,8 +1,5 @@
 package dev.tallymark.tally;
 
-import java.util.HashSet;
-import java.util.OptionalInt;
-import java.util.Set;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
@@ -13,10 +10,13 @@ import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.twin.Preview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -131,7 +131,8 @@ final class HeldAnswers {
     int first = firstFetchingStage();
     linksPreviewed = links.size();
     rows.keySet().retainAll(rowsWithoutLinks.keySet());
-    inputs.forEach(all -> all.removeIf(item -> item.stage() >= first && !isLinkStage(item.stage())));
+    inputs.forEach(
+        all -> all.removeIf(item -> item.stage() >= first && !isLinkStage(item.stage())));
   }
 
   private void disclose(List<Tally.HeldRow> held, boolean complete) {

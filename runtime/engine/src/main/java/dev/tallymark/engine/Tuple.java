@@ -1,9 +1,9 @@
 package dev.tallymark.engine;
 
-import dev.tallymark.seal.Time;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 
 /**
  * A tuple that is in the model for good, with what one derivation of it relied on.

@@ -1,19 +1,26 @@
 package dev.tallymark.analyzer.place;
 
-import dev.tallymark.analyzer.plan.Layout;
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Compaction;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Narrowness;
+import dev.tallymark.analyzer.rewrite.Schedule;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,12 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import dev.tallymark.language.core.Literal.Atom;
-import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.analyzer.rewrite.Schedule;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.plan.Compaction;
 
 /**
  * Leaves the links of a gathered recursion on the shards that own their keys, if it follows only a

@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.Optional;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.ir.Variables;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -234,7 +234,8 @@ public final class Placement {
 
   private Optional<List<Stage>> withFetchedLinks(
       List<Outline> outlines, Division division, Map<String, ArrangementSpec> specs, int shards) {
-    return FetchLinks.apply(outlines, division.ambient(), specs, new Layout.Fleet(shards, localWork), names)
+    return FetchLinks.apply(
+            outlines, division.ambient(), specs, new Layout.Fleet(shards, localWork), names)
         .map(spread -> build(outlines, division, spread, true));
   }
 
@@ -245,7 +246,9 @@ public final class Placement {
             .anyMatch(
                 stage ->
                     stage.tables().stream()
-                        .filter(table -> table.arranged().filter(it -> it.home().isPresent()).isPresent())
+                        .filter(
+                            table ->
+                                table.arranged().filter(it -> it.home().isPresent()).isPresent())
                         .anyMatch(table -> keepsForEver(table.relation().name(), stage)));
   }
 

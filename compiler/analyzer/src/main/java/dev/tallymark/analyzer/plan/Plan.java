@@ -1,11 +1,11 @@
 package dev.tallymark.analyzer.plan;
 
-import java.util.OptionalInt;
-import java.util.stream.Stream;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /**
  * A program laid out to run. The catalog stores it, by {@link PlanCodec}, for all nodes to run.
@@ -43,8 +43,8 @@ public record Plan(
   }
 
   /**
-   * The last stage, if it finds links in the store for earlier ones, which request them by key. Such
-   * a stage may be given a cut only when it has worked through its tuples, and every shard has
+   * The last stage, if it finds links in the store for earlier ones, which request them by key.
+   * Such a stage may be given a cut only when it has worked through its tuples, and every shard has
    * answered all its requests with all the rows under that cut.
    */
   public OptionalInt linkStage() {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.In;
@@ -12,7 +14,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import static java.util.Objects.requireNonNull;
+
 /**
  * A file with the sources and plans of a twin's programs. They never change, and thousands of them
  * would be much of each checkpoint, so checkpoints share the file and hold only the newer programs.
@@ -59,7 +61,9 @@ public record PlanFile(StoredFile file, ProgramSet programs) {
     StoredFile file = fields.get(FILE_TAG, StoredFile::read).orElseThrow();
     var byId = new HashMap<Long, Deployment>();
     try (InputStream contents = new SavedLayer.InFile(file).open(folder)) {
-      new In(contents.readAllBytes()).list(Deployment::read).forEach(one -> byId.put(one.id(), one));
+      new In(contents.readAllBytes())
+          .list(Deployment::read)
+          .forEach(one -> byId.put(one.id(), one));
     }
     var own = new PlanFile(file, ProgramSet.of(byId.keySet()));
     inline.forEach(one -> byId.put(one.id(), one));

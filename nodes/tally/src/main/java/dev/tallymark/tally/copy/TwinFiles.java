@@ -1,14 +1,14 @@
 package dev.tallymark.tally.copy;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
 import dev.tallymark.node.Host;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Works out the cuts that gates admit, for one round. Most programs are in the same state, and get
  * the same objects, so that each is computed and stated only once (I6).
@@ -26,7 +27,8 @@ public final class CutMeets {
     return meets.computeIfAbsent(
         new Meet(offered, stages, answered, stamp, before),
         meet ->
-            StageCuts.of(stages.getLast(), stage -> stages.contains(stage) ? at(stage, meet) : null));
+            StageCuts.of(
+                stages.getLast(), stage -> stages.contains(stage) ? at(stage, meet) : null));
   }
 
   private static @Nullable Cut at(int stage, Meet meet) {
@@ -41,7 +43,9 @@ public final class CutMeets {
     return before != null && before.includes(least) ? before : least;
   }
 
-  /** The offered cuts, with the admitted ones for those stages. The same object if it admits all. */
+  /**
+   * The offered cuts, with the admitted ones for those stages. The same object if it admits all.
+   */
   StageCuts replace(StageCuts offered, List<Integer> stages, StageCuts admitted) {
     return replacements.computeIfAbsent(
         new Replacement(offered, stages, admitted),

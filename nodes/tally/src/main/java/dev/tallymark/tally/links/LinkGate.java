@@ -2,7 +2,6 @@ package dev.tallymark.tally.links;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.StageCuts;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Holds back the cuts of one program's fetching stages, on its home shard. Such a stage has every
  * link that follows from a cut once it is at rest, and every shard has answered all its requests

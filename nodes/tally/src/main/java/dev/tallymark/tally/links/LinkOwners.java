@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+
 /** What the twins of all shards have last said about the requests for their links. */
 public final class LinkOwners {
   private record Heard(Finished finished, LinkReceipt receipt) {
@@ -76,7 +77,8 @@ public final class LinkOwners {
             twins ->
                 twins.values().stream()
                     .map(Heard::receipt)
-                    .anyMatch(one -> one.drains().containsKey(drain) && one.answers(program, last)));
+                    .anyMatch(
+                        one -> one.drains().containsKey(drain) && one.answers(program, last)));
   }
 
   /** No link in the logs of a drain is later. Empty until every shard has those. */
@@ -90,6 +92,8 @@ public final class LinkOwners {
                         .limit(1))
             .mapToLong(Long::longValue)
             .summaryStatistics();
-    return clocks.getCount() == heard.size() ? OptionalLong.of(clocks.getMax()) : OptionalLong.empty();
+    return clocks.getCount() == heard.size()
+        ? OptionalLong.of(clocks.getMax())
+        : OptionalLong.empty();
   }
 }

@@ -6,6 +6,7 @@ import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+
 /**
  * What a twin adds to each statement to the shards, for the plans that fetch links. A statement
  * takes effect only after all earlier tuples (I3). So whoever hears this has every request up to

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -14,6 +13,7 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.storage.StoredFile;
+import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Saves a twin in short steps, while it goes on working.
  *
- * <p>What the twin has been given is noted first, each program is saved when it is next at rest or has been paused,
- * then the rows are written to files and synced, and what the twin has sent is noted last. So no
- * claim is newer than the state behind it, and no state is newer than the outboxes (I4). After a
- * restart, what came in between comes again, as a repeat.
+ * <p>What the twin has been given is noted first, each program is saved when it is next at rest or
+ * has been paused, then the rows are written to files and synced, and what the twin has sent is
+ * noted last. So no claim is newer than the state behind it, and no state is newer than the
+ * outboxes (I4). After a restart, what came in between comes again, as a repeat.
  */
 final class Checkpoints {
   /** The parts of a twin that are not its programs. */
@@ -168,7 +168,9 @@ final class Checkpoints {
           places.list(StaticTable.Rows::read).forEach(statics::learn);
           var given = new In(places.bytes());
 
-          List<Long> leftOut = evaluations.restore(sections, store.files().folder(), file -> planFile = Optional.of(file));
+          List<Long> leftOut =
+              evaluations.restore(
+                  sections, store.files().folder(), file -> planFile = Optional.of(file));
           room.saved(
               evaluations.all().stream().mapToLong(Evaluation::savedBytes).sum(),
               evaluations.all().stream().mapToLong(Evaluation::ownBytes).sum());
@@ -345,7 +347,7 @@ final class Checkpoints {
       rows =
           new RowSave(
               evaluations.arrangements(),
-Stream.concat(current.programs.files(), planFile.map(PlanFile::file).stream()),
+              Stream.concat(current.programs.files(), planFile.map(PlanFile::file).stream()),
               store.files().folder(),
               () -> step.within(0));
     }
@@ -412,7 +414,8 @@ Stream.concat(current.programs.files(), planFile.map(PlanFile::file).stream()),
     all.bytes(saving.given);
     places.writeSent(all);
     byte[] programs =
-        evaluations.describe(saving.version, saves.saved(), left, saves.gone(), rows.manifests(), planFile);
+        evaluations.describe(
+            saving.version, saves.saved(), left, saves.gone(), rows.manifests(), planFile);
     if (evaluations.hasPackedAnswers()) {
       saving.draft.add(evaluations::writePackedAnswers);
     }

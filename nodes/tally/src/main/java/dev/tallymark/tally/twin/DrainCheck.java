@@ -1,9 +1,9 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.storage.block.Hashes;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.storage.block.Hashes;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Place;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Send;
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One program on one twin: an engine for each of the plan's stages after the depots'. One worker at
@@ -371,8 +371,8 @@ final class Evaluation implements InputOwner {
   }
 
   /**
-   * For one that is awake: it takes on no further cut, row or shard's tuple, and so its engines come
-   * to rest. It stays awake meanwhile, so nobody takes it to have finished what it was given.
+   * For one that is awake: it takes on no further cut, row or shard's tuple, and so its engines
+   * come to rest. It stays awake meanwhile, so nobody takes it to have finished what it was given.
    */
   void pause() {
     if (takenInPause == null) {

@@ -1,7 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.tally.checkpoint.PlanFile;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Engine;
@@ -22,6 +20,7 @@ import dev.tallymark.storage.Workers;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.arrange.ExtractRouter;
+import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.tally.checkpoint.StageLayers;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
@@ -48,6 +47,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -382,7 +382,11 @@ final class Evaluations {
    * @param backedUp the programs that must wait until some of their answers have been disclosed
    */
   boolean work(boolean crowded, LongPredicate backedUp) {
-    LongPredicate mayRun = program -> (!crowded || !mustWait(program)) && !backedUp.test(program) && !requireNonNull(running.get(program)).isPaused();
+    LongPredicate mayRun =
+        program ->
+            (!crowded || !mustWait(program))
+                && !backedUp.test(program)
+                && !requireNonNull(running.get(program)).isPaused();
     boolean isBrief = arePassingOnAClose();
     if (!isBrief && awake.leavesWorkersIdle()) {
       awake.help(() -> arrangements.siftAhead(awake.all().toList()));
@@ -501,12 +505,13 @@ final class Evaluations {
     // again.
     gone.forEach(
         program -> stopped.putIfAbsent(program, new Suspended(program, "it has been removed")));
-    Out section = new Out()
-        .natural(asOfVersion)
-        .list(planFile.map(file -> file.lacking(saved)).orElse(saved), Deployment::write)
-        .list(stopped.values(), Suspended::write)
-        .list(leftOut, Deployment::write)
-        .bytes(rows);
+    Out section =
+        new Out()
+            .natural(asOfVersion)
+            .list(planFile.map(file -> file.lacking(saved)).orElse(saved), Deployment::write)
+            .list(stopped.values(), Suspended::write)
+            .list(leftOut, Deployment::write)
+            .bytes(rows);
     planFile.ifPresent(file -> file.write(saved, section));
     return section.toBytes();
   }
@@ -554,7 +559,8 @@ final class Evaluations {
   }
 
   /** Returns the programs that were left out, and start afresh. */
-  List<Long> restore(Iterator<InputStream> sections, FileStore folder, Consumer<PlanFile> planFile) throws IOException {
+  List<Long> restore(Iterator<InputStream> sections, FileStore folder, Consumer<PlanFile> planFile)
+      throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
     List<Deployment> inline = in.list(Deployment::read);

@@ -1,10 +1,7 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.tally.links.CutMeets;
-import dev.tallymark.tally.links.LinkGate;
-import dev.tallymark.tally.links.LinkOwners;
-import dev.tallymark.tally.links.LinkReceipt;
-import java.util.random.RandomGenerator;
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.ArrangedEngine;
@@ -19,8 +16,11 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Mostly;
-import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.StageCuts;
+import dev.tallymark.tally.links.CutMeets;
+import dev.tallymark.tally.links.LinkGate;
+import dev.tallymark.tally.links.LinkOwners;
+import dev.tallymark.tally.links.LinkReceipt;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import java.util.random.RandomGenerator;
+
 /**
  * A twin's part in the plans that have a {@linkplain Plan#linkStage link stage}. Every twin gives
  * receipts for the requests that it has answered. On a plan's home shard, a {@link LinkGate} holds
@@ -91,12 +92,16 @@ final class LinkFetches {
     if (stages.isEmpty()) {
       return;
     }
-    programs.put(planned.id(), new Fetching(planned.plan().linkStage().orElseThrow(), stages.getFirst()));
+    programs.put(
+        planned.id(), new Fetching(planned.plan().linkStage().orElseThrow(), stages.getFirst()));
     // The outboxes may hold requests of an earlier run, which this mark follows.
     LinkReceipt.Mark mark = nextMark();
     var back = (Send.ByKey) planned.plan().stages().getLast().sends().getFirst();
     if (back.home() % planned.genesis().fleet().shards().size() == shard) {
-      gates.put(planned.id(), new LinkGate(planned.id(), planned.plan(), new Running(evaluation, stages), owners, mark));
+      gates.put(
+          planned.id(),
+          new LinkGate(
+              planned.id(), planned.plan(), new Running(evaluation, stages), owners, mark));
     }
   }
 
@@ -109,7 +114,8 @@ final class LinkFetches {
     if (gates.get(item.program()) instanceof LinkGate gate) {
       gate.requested(nextMark());
     }
-    return new Item.Derived(item.program(), item.stage(), item.send(), item.tuple().withoutOrigin());
+    return new Item.Derived(
+        item.program(), item.stage(), item.send(), item.tuple().withoutOrigin());
   }
 
   private LinkReceipt.Mark nextMark() {
@@ -183,7 +189,8 @@ final class LinkFetches {
             known == null ? new HashSet<>() : known.inputs,
             clock.steadyMillis() + DRAIN_MILLIS);
     drains.put(identity, drain);
-    if (check.stage() < fetching.firstStage || !(gates.get(check.program()) instanceof LinkGate gate)) {
+    if (check.stage() < fetching.firstStage
+        || !(gates.get(check.program()) instanceof LinkGate gate)) {
       return true;
     }
     if (drain.inputs.add(check.stage())) {
@@ -196,7 +203,9 @@ final class LinkFetches {
 
   private long greatestClock(long program, Fetching fetching) {
     var engine = (ArrangedEngine) evaluations.get(program).orElseThrow().engine(fetching.linkStage);
-    return engine.inputs().stream().mapToLong(ArrangedInput::greatestClock).reduce(Time.NEVER, Math::max);
+    return engine.inputs().stream()
+        .mapToLong(ArrangedInput::greatestClock)
+        .reduce(Time.NEVER, Math::max);
   }
 
   private void forgetOldDrains() {

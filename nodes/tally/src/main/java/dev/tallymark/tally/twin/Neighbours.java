@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.Cut;

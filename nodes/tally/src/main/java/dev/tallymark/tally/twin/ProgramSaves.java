@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Deployment;

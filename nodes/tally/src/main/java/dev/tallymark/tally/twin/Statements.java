@@ -1,16 +1,15 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.tally.links.LinkReceipt;
-import dev.tallymark.seal.Out;
-import java.util.Optional;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.StageCuts;
+import dev.tallymark.tally.links.LinkReceipt;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 

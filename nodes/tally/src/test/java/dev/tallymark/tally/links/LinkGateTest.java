@@ -1,11 +1,16 @@
 package dev.tallymark.tally.links;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.TwinName;
@@ -22,10 +27,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.engine.Engine;
-import dev.tallymark.language.core.Schema;
-import dev.tallymark.analyzer.plan.Plan;
 
 /** One program on its home shard. Its stage 2 fetches links from a shard with twins a and b. */
 class LinkGateTest implements LinkGate.Program {
@@ -49,7 +50,8 @@ class LinkGateTest implements LinkGate.Program {
 
   private final Plan plan =
       Compiler.compile(SCHEMA, new Source("around", AROUND), new Layout.Fleet(2)).orElseThrow();
-  private final Engine.Setup setup = new Engine.Setup(SCHEMA, plan.stages().get(2), Map.of(), Time.NEVER);
+  private final Engine.Setup setup =
+      new Engine.Setup(SCHEMA, plan.stages().get(2), Map.of(), Time.NEVER);
   private final Engine engine = Engines.create(setup, (_, _) -> {});
   private final LinkOwners owners = new LinkOwners(1);
   private final LinkGate gate = new LinkGate(ID, plan, this, owners, REQUESTED);

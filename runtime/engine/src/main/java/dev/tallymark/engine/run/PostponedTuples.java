@@ -7,6 +7,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+
 /** The tuples that an engine has set aside for their stamps. */
 final class PostponedTuples {
   private static final int BYTES_A_TUPLE = 64;
