@@ -154,6 +154,7 @@ class FetchedLinksTest {
 
   @Test
   void aDrainWaitsForLinksBeyondTheCloses() {
+    fleet = new ScriptedFleet(2, 2 * SHARDS, SHARDS);
     Deployment around = deploy(AROUND);
     fleet.close(1, "d000", "d001");
     int depth = 60;

@@ -70,7 +70,9 @@ class StoreReadsTest {
         aboard(p) :- aboard(c), packed{item: p, container: c}.""",
             LocalWork.AT_DEPOTS,
             StartPoint.at(NOW));
-    assertThat(plan.stages()).hasSize(2);
+    // An empty stage, the recursion, and the search for its links.
+    assertThat(plan.fetchingStages()).containsExactly(2);
+    assertThat(plan.linkStage()).hasValue(3);
     assertThat(reads(plan).stream().map(ArrangedRead::spec).distinct()).hasSize(1);
   }
 
