@@ -104,6 +104,7 @@ public final class StoreCosts {
       var workers = new PooledWorkers(cores, Integer.parseInt(arguments[4]));
       var costs = new StoreCosts(schema, folder.on(Runnable::run), workers);
       costs.fill(profile, Integer.parseInt(arguments[2]), end, new PooledWorkers(pool, GENERATORS));
+      costs.calmDown();
       costs.restart();
       var roster = new Roster(new Traffic(profile).geography().depots());
       Cut cut = Cut.level(roster, schema.streams().size(), profile.closableAt(end));
@@ -185,6 +186,19 @@ public final class StoreCosts {
             .putLong(Hashes.of(1, text, 0, text.length))
             .putLong(Hashes.of(2, text, 0, text.length))
             .array());
+  }
+
+  /** Two saves with few rows between them are the sign that a backfill has ended. */
+  private void calmDown() {
+    double before = (double) sum(Arrangement::diskBytes) / facts.get();
+    timed(
+        () -> {
+          arrangements.forEach(Arrangement::flush);
+          arrangements.forEach(Arrangement::flush);
+          while (arrangements.stream().anyMatch(Arrangement::compactSome)) {}
+          deleteUnusedFiles();
+        });
+    report("merge when calm", "%.1f bytes a fact before".formatted(before));
   }
 
   private void restart() {
