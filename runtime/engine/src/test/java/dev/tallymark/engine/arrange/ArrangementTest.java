@@ -228,7 +228,10 @@ class ArrangementTest {
   @Test
   void filesOfFormatSixAreSearchedJoinedAndMerged() throws IOException {
     // The mutants run this from another module, which lacks this one's resources.
-    Path fixture = Path.of(System.getProperty("tallymark.home"), "runtime/engine/src/test/resources/arrangement-of-format-6.bin");
+    Path fixture =
+        Path.of(
+            System.getProperty("tallymark.home"),
+            "runtime/engine/src/test/resources/arrangement-of-format-6.bin");
     var saved = new In(Files.readAllBytes(fixture));
     Manifest manifest = Manifest.read(saved);
     for (StoredFile file : manifest.files()) {

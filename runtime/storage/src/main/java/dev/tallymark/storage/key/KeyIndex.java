@@ -31,6 +31,9 @@ public final class KeyIndex {
   /** Otherwise there is time to keep the runs few, and with them the old entries of each key. */
   private static final double CALM_MERGE_RATIO = 0.5;
 
+  /** About twice what merges need. A full buffer alone would have them do too much at once. */
+  private static final int MERGED_PER_APPENDED_BYTE = 3;
+
   /** Adds to a packer at least the keys from one id up to another. */
   @FunctionalInterface
   private interface KeySource {
@@ -78,8 +81,16 @@ public final class KeyIndex {
     return bytes;
   }
 
-  /** Whether the buffers should be written, now that rows of so many bytes reach this position. */
-  public boolean isFull(long head, long newBytes) {
+  /** Rows of so many bytes have been added, and reach this position. */
+  public void endAdding(long head, long newBytes) {
+    if (isFull(head, newBytes)) {
+      flushFull(head);
+    } else if (isBusy) {
+      runs.mergeAbout(MERGED_PER_APPENDED_BYTE * newBytes);
+    }
+  }
+
+  private boolean isFull(long head, long newBytes) {
     int scale = limits.keyBufferScale(head - tail);
     mostText += newBytes;
     if (mostText >= scale * limits.bufferBytes()) {
@@ -97,7 +108,7 @@ public final class KeyIndex {
   }
 
   /** The same since they are full, so that as many keys are likely to follow. */
-  public void flushFull(long head) {
+  private void flushFull(long head) {
     isBusy = true;
     hasFilledSinceSave = true;
     KeyBuffer[] full = buffers.clone();

@@ -22,6 +22,9 @@ public final class Runs<C> {
   /** A new run does so many times its bytes of the merging that nobody has found time for. */
   private static final int MERGED_PER_ADDED_BYTE = 16;
 
+  /** But no more, since its owner does nothing else meanwhile. See {@link #mergeAbout}. */
+  private static final long MOST_MERGED_AT_ONCE = 64 << 20;
+
   /**
    * For each worker, where the caller waits for many steps anyway. A slow one then idles no other.
    */
@@ -41,6 +44,7 @@ public final class Runs<C> {
   private final Deque<Merge<C>> merges = new ArrayDeque<>();
 
   private long bytes;
+  private long credit;
   private long tail;
   private long purgedBelow;
 
@@ -82,11 +86,20 @@ public final class Runs<C> {
       while (source.step(BLOCKS_A_LONG_STEP, output::add)) {}
       install(runs.size(), start, end, output.finish());
     }
-    long credit = MERGED_PER_ADDED_BYTE * runs.getLast().file().bytes();
+    long added = runs.getLast().file().bytes();
+    credit = 0;
+    mergeAbout(Math.min(MOST_MERGED_AT_ONCE, MERGED_PER_ADDED_BYTE * added));
+    plan();
+  }
+
+  /**
+   * Has the merges that are under way write so many bytes. The next call makes up for an excess.
+   */
+  public void mergeAbout(long wantedBytes) {
+    credit = Math.min(0, credit) + wantedBytes;
     while (credit > 0 && !merges.isEmpty()) {
       credit -= step(BLOCKS_A_LONG_STEP);
     }
-    plan();
   }
 
   /** The rows below this position are gone. */

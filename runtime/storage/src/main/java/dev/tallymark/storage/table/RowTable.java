@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Rows with a key and a clock, in write-once files behind a write buffer. The heap holds that
- * buffer and the files' directories, and nothing for an older row or key.
+ * buffer and the files' directories, and two bytes for each of the newest keys.
  *
  * <p>Rows lie in order of arrival and never change, so a row is named by its position. Each links
  * back to the previous row of its key, and an index finds each key's last row.
@@ -137,8 +137,7 @@ public final class RowTable {
    */
   public long append(
       List<byte[]> pieces, Function<byte[], NewRows> decoder, LongConsumer listener) {
-    // The keys of a batch are searched in order, so a larger one shares more of a large index's
-    // pages.
+    // The keys of a larger batch share more of a large index's pages.
     long mostBytes =
         Math.clamp(segments.rows() / 4, limits.bufferBytes() / 8, limits.bufferBytes());
     long latest = Long.MIN_VALUE;
@@ -154,9 +153,7 @@ public final class RowTable {
       greatestClock = Math.max(greatestClock, latest);
       listener.accept(position);
       segments.packIfFull();
-      if (keys.isFull(segments.head(), bytes)) {
-        keys.flushFull(segments.head());
-      }
+      keys.endAdding(segments.head(), bytes);
     }
     return latest;
   }
