@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.language.core.Term;
 import dev.tallymark.analyzer.arrange.RowSummary;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
@@ -106,7 +107,28 @@ final class SelectOnShards {
 
   private boolean sparesMostFacts(Selected one) {
     return one.parts.stream()
-        .allMatch(part -> part.selection.testsValues() || isSummarized(one.send.relation(), part));
+        .allMatch(
+            part ->
+                (part.selection.testsValues() && !recursesByDepot(one.send, part))
+                    || isSummarized(one.send.relation(), part));
+  }
+
+  /**
+   * A recursion through time needs all of history, in order. Within one depot, each depot works
+   * through its own, where a few shards would exchange and decide every candidate on one core each.
+   */
+  private boolean recursesByDepot(Send.ByKey send, Part part) {
+    List<Term> row = names.whole(send.relation()).arguments();
+    return part.selection
+            .ownerIn(row)
+            .filter(owner -> send.key().contains(row.indexOf(owner)))
+            .isPresent()
+        && outlines.get(send.stage()).steps.stream()
+            .anyMatch(
+                step ->
+                    step instanceof Step.Decide decide
+                        && decide.order().isPresent()
+                        && decide.candidate().relation().equals(send.relation()));
   }
 
   private boolean isSummarized(String relation, Part part) {

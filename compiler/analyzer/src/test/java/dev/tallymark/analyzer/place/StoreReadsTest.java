@@ -49,6 +49,18 @@ class StoreReadsTest {
   }
 
   @Test
+  void aRecursionThroughTimeAtEveryDepotExchangesNoCandidates() {
+    String text =
+        "out(d, t) :- scan{depot: d, at: t, due: x}, t > x, %s !{ out(d, s), t - 1h <= s, s < t }.";
+    Plan broad = plan(OUT + text.formatted(""), LocalWork.ALL_ON_SHARDS, StartPoint.at(NOW));
+    Plan narrow =
+        plan(OUT + text.formatted("d = \"d017\","), LocalWork.ALL_ON_SHARDS, StartPoint.at(NOW));
+
+    assertThat(reads(broad)).isEmpty();
+    assertThat(reads(narrow)).isNotEmpty();
+  }
+
+  @Test
   void aCountForEachParcelIsRecomputedWholeUnderAStart() {
     String text =
         """
