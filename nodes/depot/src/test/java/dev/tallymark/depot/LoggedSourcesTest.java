@@ -107,7 +107,7 @@ class LoggedSourcesTest {
 
     note("large", "");
     append(Map.of(), at(0, 1), 10);
-    assertThat(state()).isEqualTo(new SourceState(Map.of("g//closes", "yes"), at(0, 1)));
+    assertThat(state()).isEqualTo(new SourceState(Map.of("g//closes", "yes"), at(0, 1), 3));
   }
 
   @Test
