@@ -476,7 +476,7 @@ final class Frontier implements DepotSource.Owner {
   }
 
   /** Those that are within reach, and may have much to send for some program or arrangement. */
-  List<String> depotsSendingTheirPast() {
+  List<PastSender> depotsSendingTheirPast() {
     return sources.values().stream()
         .filter(source -> !source.isOutOfReach() && !cuts().isWrittenOff(source.depot()))
         .filter(
@@ -484,7 +484,12 @@ final class Frontier implements DepotSource.Owner {
                 !source.hasSealed()
                     || rows.isBehind(source.depot())
                     || !source.progress().farBehind(programs).isEmpty())
-        .map(DepotSource::depot)
+        .map(
+            source ->
+                new PastSender(
+                    source.depot(),
+                    Optional.of(source.coverage().usual())
+                        .filter(_ -> source.hasSealed() && !source.progress().isLate())))
         .toList();
   }
 

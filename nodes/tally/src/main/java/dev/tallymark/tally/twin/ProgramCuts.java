@@ -98,7 +98,7 @@ final class ProgramCuts {
                 ofRows.of(depots, depots.names().stream().map(rows::coverage).toList(), lost));
       }
       made = context.switchedOff().raise(made);
-      cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made);
+      cuts = depots.size() < FEWEST_DEPOTS_LEVELLED ? made : withLevelHistory(made, silentDepots());
       old = false;
       areNew = true;
     }
@@ -116,12 +116,12 @@ final class ProgramCuts {
    * A backfill keeps the depots nearly level anyway. Cuts that are quite level are few, and take no
    * time for each depot to compare, meet, state or save.
    */
-  private static Mostly<Cut> withLevelHistory(Mostly<Cut> exact) {
+  static Mostly<Cut> withLevelHistory(Mostly<Cut> exact, List<String> silent) {
     var equal = new HashMap<Cut, Cut>();
     Mostly<Cut> level =
         exact.map(
             cut ->
-                isHistory(cut, exact.usual())
+                isHistory(cut, exact.usual()) && !hasLeftBehind(cut, silent)
                     ? equal.computeIfAbsent(cut.levelled(), made -> made)
                     : cut);
     return Mostly.listing(level.usual(), level.listed(), level.cursor());
@@ -136,6 +136,22 @@ final class ProgramCuts {
             stream ->
                 cut.through(stream) == cut.furthest(stream)
                     || Saturating.add(cut.furthest(stream), LIVE_MILLIS) < live.through(stream));
+  }
+
+  private List<String> silentDepots() {
+    return sources.stream().filter(DepotSource::isOutOfReach).map(DepotSource::depot).toList();
+  }
+
+  /** Levelled to a silent depot, the engines would free nothing, and might never catch up (I5). */
+  private static boolean hasLeftBehind(Cut cut, List<String> silent) {
+    return silent.stream()
+        .anyMatch(
+            depot ->
+                IntStream.range(0, cut.streams())
+                    .anyMatch(
+                        stream ->
+                            Saturating.add(cut.through(stream, depot), OldestFirst.LEAD_MILLIS)
+                                < cut.furthest(stream)));
   }
 
   private Mostly<Cut> withStoreReaders(Mostly<Cut> ofOrdered) {

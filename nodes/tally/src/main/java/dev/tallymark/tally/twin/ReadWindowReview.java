@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Finds the base of each program whose {@link ReadWindow} is limited. Such a program waits for its
- * own later stages, and for depots that are sending their past. It waits for a depot that is silent
+ * own later stages, and for depots that are sending its past. It waits for a depot that is silent
  * or has nothing to send only when there is no room left, since that holds back answers which do
  * not need that depot (I5).
  */
@@ -19,7 +19,7 @@ final class ReadWindowReview {
   private final Evaluations evaluations;
   private final Frontier frontier;
   private final Clock clock;
-  private List<String> sendingTheirPast = List.of();
+  private List<PastSender> sendingTheirPast = List.of();
   private long nextListing = Long.MIN_VALUE;
 
   ReadWindowReview(Evaluations evaluations, Frontier frontier, Clock clock) {
@@ -49,7 +49,8 @@ final class ReadWindowReview {
       } else {
         lag = Math.min(lag, lagOf(last, given, stream));
         awaited =
-            Math.min(awaited, waitsForAll ? last.through(stream) : slowestSender(last, stream));
+            Math.min(
+                awaited, waitsForAll ? last.through(stream) : slowestSender(last, given, stream));
       }
     }
     boolean waitsForStages = evaluation.readWindow().isWorthWaitingFor(lag, clock.steadyMillis());
@@ -69,7 +70,7 @@ final class ReadWindowReview {
     return least;
   }
 
-  private List<String> sendingTheirPast() {
+  private List<PastSender> sendingTheirPast() {
     if (clock.steadyMillis() >= nextListing) {
       nextListing = clock.steadyMillis() + LISTING_MILLIS;
       sendingTheirPast = frontier.depotsSendingTheirPast();
@@ -77,9 +78,10 @@ final class ReadWindowReview {
     return sendingTheirPast;
   }
 
-  private long slowestSender(Cut finished, int stream) {
+  private long slowestSender(Cut finished, Cut given, int stream) {
     return sendingTheirPast().stream()
-        .mapToLong(depot -> finished.through(stream, depot))
+        .filter(sender -> sender.hasClosesFor(given, stream))
+        .mapToLong(sender -> finished.through(stream, sender.depot()))
         .min()
         .orElse(Time.FOR_EVER);
   }
